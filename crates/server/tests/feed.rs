@@ -722,6 +722,36 @@ fn no_table_joins_a_publication_that_a_block_is_dropping() {
 }
 
 #[test]
+fn a_change_of_a_publication_waits_only_for_the_changes_in_its_database() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let other = &mut cluster.connect(0);
+    other.batch_execute("CREATE DATABASE lyon").unwrap();
+    let in_lyon = || {
+        let config = format!("host=127.0.0.1 port={} user=shardline", cluster.sql_port(0));
+        postgres::Client::connect(&format!("{config} dbname=lyon"), postgres::NoTls).unwrap()
+    };
+    let (block, neighbor) = (&mut in_lyon(), &mut in_lyon());
+    other.batch_execute("SET lock_timeout = '5s'; BEGIN; CREATE TEMP TABLE s (n int)").unwrap();
+    block.batch_execute("SET lock_timeout = '5s'; BEGIN; CREATE PUBLICATION p").unwrap();
+    other.batch_execute("COMMIT").unwrap();
+    // The feed would not capture this one, were it to begin before the first publication.
+    let waits = "SET LOCAL lock_timeout = '100ms'; CREATE TABLE late (n int)";
+    assert_eq!(ask(other, waits), "55P03");
+
+    block.batch_execute("COMMIT; BEGIN; CREATE PUBLICATION q FOR ALL TABLES").unwrap();
+    for change in [
+        "CREATE TEMP TABLE scratch (n int)",
+        "CREATE TABLE own (n int); CREATE PUBLICATION own FOR TABLE own",
+        "CREATE ROLE clerk",
+        "ALTER DATABASE lyon SET shardline.max_size = '1GB'",
+    ] {
+        other.batch_execute(change).unwrap();
+    }
+    assert_eq!(ask(neighbor, waits), "55P03");
+    block.batch_execute("COMMIT").unwrap();
+}
+
+#[test]
 fn dropping_a_publication_and_making_temporary_tables_do_not_wait_for_each_other() {
     let cluster = Cluster::start_with(1, &["--partitions", "2"]);
     let (block, other) = (&mut cluster.connect(0), &mut cluster.connect(0));

@@ -31,10 +31,12 @@ enum Lock {
     Name(Oid, Names, String),
     /// One row of the catalog.
     Row(Vec<u8>),
-    /// What is published. Every change relies on it, since it may make a table or an event.
-    Publications,
+    /// Whether the feed captures changes of the schema, which the cluster's first publication begins.
+    History,
     /// Which tables of a database could be published, and where they are. Since cluster version 3.
     LastingTables(Oid),
+    /// What a database publishes. Every change there relies on it. Since cluster version 7.
+    Publications(Oid),
 }
 
 /// The kinds of name that cannot clash with each other.
@@ -109,6 +111,14 @@ impl Locks {
         subjects.iter().try_for_each(|subject| locker.add_subject(subject, &mut named))?;
         locker.add_dependencies(&named);
         Ok(locker.locks)
+    }
+
+    /// Release 0.6 takes `Lock::History` for the publications of every database.
+    pub fn add_those_of_release_0_6(&mut self) {
+        let own = self.0.iter().filter(|it| matches!(it.0, Lock::Publications(_) | Lock::History));
+        if let Some(mode) = own.map(|it| *it.1).min_by_key(|it| it.is_read()) {
+            self.0.insert(Lock::History, mode);
+        }
     }
 
     /// Those of these that could not be held along with the others.
@@ -187,9 +197,14 @@ impl Locker<'_> {
         let ((database, part), key) = split_key(&row.key)?;
         self.object(database, Mode::Shared);
         let is_publishing = matches!(part, Part::Publication | Part::PublicationMember);
-        let publications = self.locks.0.entry(Lock::Publications).or_insert(Mode::Shared);
+        if row.bears_on_feed([self.old, self.new]) {
+            self.locks.0.entry(Lock::History).or_insert(Mode::Shared);
+        }
+        if database != CLUSTER {
+            self.locks.0.entry(Lock::Publications(database)).or_insert(Mode::Shared);
+        }
         if is_publishing && row.new.is_some() {
-            *publications = Mode::Exclusive;
+            self.locks.0.insert(Lock::Publications(database), Mode::Exclusive);
         } else if is_publishing && self.takes_in_new_tables(codec::decode(key)?) {
             self.locks.0.insert(Lock::LastingTables(database), Mode::Exclusive);
         } else if matches!(part, Part::Table)
@@ -287,8 +302,7 @@ impl Locker<'_> {
             Part::LastRights => {}
             // Its range was locked before the statement began.
             Part::Used => {}
-            // `Lock::Publications` covers it.
-            Part::History => {}
+            Part::History => _ = self.locks.0.insert(Lock::History, Mode::Exclusive),
         }
         Ok(())
     }

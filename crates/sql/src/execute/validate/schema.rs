@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 
 use shardline_store::{Batch, Space};
+use shardline_transaction::replication::ClusterVersion;
 use shardline_transaction::{SchemaLocks, SchemaPriority};
 use shardline_value::{SqlError, SqlState};
 use smallvec::SmallVec;
@@ -216,7 +217,11 @@ impl Run {
         let old = &self.database().schema;
         self.check_keeps_snapshot_tables(old, schema)?;
         let rows = old.changes_to(schema);
-        self.lock_schema(Locks::of_change(old, schema, &rows, subjects)?, priority).await?;
+        let mut locks = Locks::of_change(old, schema, &rows, subjects)?;
+        if self.txn.cluster_version() < ClusterVersion::RELEASE_0_7 {
+            locks.add_those_of_release_0_6();
+        }
+        self.lock_schema(locks, priority).await?;
         let mut changes = Batch::new();
         Schema::save(&rows, &mut changes);
         // The space may have been a reference table's.

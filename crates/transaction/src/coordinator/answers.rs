@@ -144,7 +144,11 @@ impl State {
             // Only an interactive transaction waits out a move, with its other locks held.
             (ToCoordinator::Working, Some(it))
                 if it.bounced.is_some() && attempt.tries.is_some() => {}
-            (ToCoordinator::Working, Some(participant)) => participant.heard_at = now,
+            (ToCoordinator::Working, Some(participant)) => {
+                participant.heard_at = now;
+                // Work can bounce after a long wait, and an answered question leaves no stale answer.
+                participant.questions -= u32::from(participant.questions > 1);
+            }
             (ToCoordinator::Bounced(work), Some(participant)) => participant.hold(work, now),
             (ToCoordinator::Declined(halt), _) => attempt.conclude(Verdict::Declined(halt)),
             (ToCoordinator::Done(mut done), _) => {

@@ -102,6 +102,7 @@ impl Rare {
             long_run: _,
             asking: _,
             carriage: _,
+            recall: _,
             is_last_awaited: _,
             asked_rows: _,
         } = self;
@@ -113,13 +114,19 @@ impl Primary {
     /// Whether it is a block's, between two steps. A short block is better waited for.
     pub fn can_carry(&self, node: &Replication, attempt: AttemptId) -> bool {
         let branch = &self.branches[&attempt];
+        branch.task.is_none()
+            && (node.now() - branch.began_at >= POLL || branch.has_been_carried())
+            && self.is_portable(node, attempt)
+    }
+
+    /// Whether it could be carried, were it between two steps.
+    pub(super) fn is_portable(&self, node: &Replication, attempt: AttemptId) -> bool {
+        let branch = &self.branches[&attempt];
         let targets = || self.locks.targets_of(attempt);
         let may_unlock = branch.lock_mark().unwrap_or(usize::MAX);
         node.version() >= ClusterVersion::RELEASE_0_6
             && branch.is_block()
             && matches!(branch.state, BranchState::Active)
-            && branch.task.is_none()
-            && (node.now() - branch.began_at >= POLL || branch.has_been_carried())
             && !branch.is_sealed()
             && branch.rare().is_none_or(Rare::is_dispensable)
             && self.bytes_held_by(attempt) <= MOST_BYTES
@@ -133,13 +140,16 @@ impl Primary {
     pub fn carry_blocks(&mut self, node: &mut Replication) {
         let all = self.branches.iter().map(|(&attempt, _)| attempt);
         for attempt in Vec::from_iter(all.filter(|&it| self.can_carry(node, it))) {
-            node.count("branch_carried");
-            (self.branch(attempt).make_rare().carriage, self.has_carried) =
-                (Carriage::Logged, true);
-            let mut batch = Batch::new();
-            self.log_carried(attempt, &mut batch);
-            self.append(node, batch, true);
+            self.carry(node, attempt);
         }
+    }
+
+    pub(super) fn carry(&mut self, node: &mut Replication, attempt: AttemptId) {
+        node.count("branch_carried");
+        (self.branch(attempt).make_rare().carriage, self.has_carried) = (Carriage::Logged, true);
+        let mut batch = Batch::new();
+        self.log_carried(attempt, &mut batch);
+        self.append(node, batch, true);
     }
 
     /// Also for a held branch that has been changed from outside.

@@ -14,6 +14,7 @@ pub mod orphans;
 pub mod primary;
 mod range_times;
 pub mod readers;
+mod recall;
 pub mod row_locks;
 pub mod step;
 pub mod switchover;

@@ -97,7 +97,13 @@ impl Step {
             let Some(is_settled) = self.begin(&mut shared.state()) else { return };
             let mut txn = Txn::new(&shared, self.work.attempt, Some(self.partition), false);
             txn.task = Some(self.task);
-            self.result = txn.run_ops(&mut self.work, &self.sender, is_settled).await;
+            self.result = if shared.state().may_have_to_recall(self.partition, &self.work) {
+                let run = txn.run_ops_unless_recalled(&mut self.work, &self.sender, is_settled);
+                let Some(result) = Box::pin(run).await else { return };
+                result
+            } else {
+                txn.run_ops(&mut self.work, &self.sender, is_settled).await
+            };
             if matches!(self.work.finish, Finish::Confirm | Finish::Attest)
                 && !self.has_aborted()
                 && let Err(abort) = txn.wait_for_redefinition().await

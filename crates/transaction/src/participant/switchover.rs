@@ -7,7 +7,8 @@
 //! so neither can starve the other.
 //!
 //! An interactive transaction is never cut off, since its client would see that. The move [carries](super::carry)
-//! it, if it finds it between two steps. The rest of this is for the others. If younger ones are
+//! it, if it finds it between two steps or can [recall](super::recall) the step.
+//! The rest of this is for the others. If younger ones are
 //! there when the older have gone, the partition is *closed* to new ones until those have ended too.
 //! That holds up their clients, so it lasts only for a while. Then the move yields to those that are
 //! there, as a waiter for a lock does, and next time closes the partition for twice as long. Each such
@@ -25,6 +26,7 @@ use shardline_replication::{PartitionId, Time};
 use crate::ids::{Age, AttemptId};
 use crate::message::{HotRows, Message, ToCoordinator, Work};
 use crate::participant::branch::Branch;
+use crate::participant::primary::Primary;
 use crate::state::State;
 use crate::timeouts::{FAILOVER, GIVE_UP, commit_time};
 
@@ -47,7 +49,23 @@ pub(crate) struct WaitingMove {
     yielded_at: Option<(Time, Time)>,
 }
 
+impl Primary {
+    #[inline]
+    pub(super) fn awaits_move(&self, now: Time) -> bool {
+        self.waiting_move.as_ref().is_some_and(|it| now - it.tried_at < GIVE_UP)
+    }
+}
+
 impl State {
+    /// The branches that a move takes along, or whose only step it returns.
+    fn carried_by_move(&self, partition: PartitionId) -> FxHashSet<AttemptId> {
+        let Some(primary) = self.primaries.get(&partition) else { return FxHashSet::default() };
+        let goes = |&it: &AttemptId| {
+            primary.can_carry(&self.replication, it) || self.can_recall(partition, it)
+        };
+        primary.branches.keys().copied().filter(goes).collect()
+    }
+
     /// Lets each partition that is about to move go as soon as only prepared branches are left.
     pub fn end_quiescing(&mut self) {
         if self.quiescing.is_empty() {
@@ -75,6 +93,7 @@ impl State {
         }
         self.ask_for_pins(partition);
         let (now, limit) = (self.now(), LATE + commit_time(&self.replication));
+        let carried = self.carried_by_move(partition);
         let Some(primary) = self.primaries.get_mut(&partition) else { return Some(false) };
         primary.forget_settled_pins();
         let is_confirming = primary.awaits_barriers();
@@ -86,14 +105,15 @@ impl State {
             waiting.yielded_at = Some((now, began));
             return Some(false);
         }
-        let is_quiet = primary.branches.iter().all(|(&id, it)| {
-            it.is_prepared() && it.task.is_none() || primary.can_carry(&self.replication, id)
-        });
+        let is_quiet = (primary.branches.iter())
+            .all(|(id, it)| it.is_prepared() && it.task.is_none() || carried.contains(id));
         (is_quiet || now - since >= LATE).then_some(())?;
         // A commit without writes has no branch by now, and no record for the next primary to find.
         (!is_confirming || now - since >= limit).then_some(())?;
-        primary.waiting_move.as_mut()?.closed = None;
         primary.carry_blocks(&mut self.replication);
+        (!self.recall_steps(partition)).then_some(())?;
+        let primary = self.primaries.get_mut(&partition)?;
+        primary.waiting_move.as_mut()?.closed = None;
         primary.lower_counter_ceilings(&mut self.replication, true);
         Some(true)
     }
@@ -101,10 +121,8 @@ impl State {
     /// Whether a move should wait. If so, the coordinators of those that it waits for are told.
     fn waits_for_transactions(&mut self, partition: PartitionId) -> bool {
         let (me, now, new_age) = (self.replication.address(), self.now(), self.new_age());
+        let carried = self.carried_by_move(partition);
         let Some(primary) = self.primaries.get_mut(&partition) else { return false };
-        let all = primary.branches.iter().map(|(&id, _)| id);
-        let carried =
-            FxHashSet::from_iter(all.filter(|&it| primary.can_carry(&self.replication, it)));
         let earlier = primary.waiting_move.take().filter(|it| now - it.tried_at < GIVE_UP);
         let new = WaitingMove {
             age: new_age,

@@ -206,3 +206,47 @@ fn a_carried_block_whose_gateway_is_no_member_is_aborted_as_the_term_begins() {
     assert_eq!(cluster.transact(moving, cluster.getter(b"a", Mode::Exclusive)), b"");
     assert_eq!(cluster.logged_blocks(moving), 0);
 }
+
+/// The queue is 4 s long, and never empty. A later step waits there after it has written, and must write only once.
+#[test]
+fn a_move_beside_blocks_that_queue_for_a_row_holds_up_no_other_block() {
+    for earlier_steps in [0, 1] {
+        let cluster = &mut Cluster::start();
+        let moving = cluster.partition_on(DRAINED);
+        let clients = Vec::from_iter((0..41_u8).map(|rank| {
+            let count = |keys: Vec<u8>| {
+                let job = cluster.job(async move |txn| {
+                    for &key in &keys {
+                        let row = txn.get(SPACE, &[key], Mode::Exclusive).await?;
+                        txn.put(SPACE, &[key], &[&row.unwrap_or_default()[..], b"+"].concat());
+                    }
+                    Ok(txn.get(SPACE, &[rank], Mode::Shared).await?.unwrap_or_default().to_vec())
+                });
+                cluster.calls(&[(moving, job)])
+            };
+            let mut jobs = vec![count(vec![rank]); earlier_steps];
+            jobs.push(count(if rank == 0 { vec![rank] } else { vec![rank, u8::MAX] }));
+            let client = cluster.client(usize::from(rank % 3));
+            cluster.spawn::<Result<(), Failure>>(async move {
+                let (now, mut writes) = (|| client.0.state().now(), 0);
+                loop {
+                    let (mut block, began) = (client.begin(None), now());
+                    for job in &jobs {
+                        writes += 1;
+                        assert_eq!(block.step(job.clone()).await?.len(), writes);
+                    }
+                    client.rest(millis(if rank == 0 { 0 } else { 100 })).await;
+                    block.commit().await?;
+                    let took = now() - began;
+                    assert!(rank > 0 || took < millis(300), "another row's block took {took:?}");
+                    client.rest(millis(5)).await;
+                }
+            })
+        }));
+        cluster.run(millis(5000));
+        drain(cluster);
+        cluster.until(millis(30_000), |it| it.primary_of(moving) != DRAINED);
+        cluster.run(millis(10_000));
+        assert!(!clients.iter().any(|it| it.is_done()) && cluster.count("step_recalled") > 30);
+    }
+}

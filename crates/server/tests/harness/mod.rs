@@ -169,6 +169,15 @@ impl Cluster {
     pub fn signal(&self, node: u16, signal: Signal) {
         let pid = fs::read_to_string(self.node_dir(node).join("pid")).unwrap();
         kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), signal).unwrap();
+        // Its threads go on until one has taken the signal. One that waits for a disk stops as it wakes.
+        let may_run = |thread: fs::DirEntry| {
+            let status = fs::read_to_string(thread.path().join("status")).unwrap_or_default();
+            status.contains("(running)") || status.contains("(sleeping)")
+        };
+        let threads = || fs::read_dir(format!("/proc/{}/task", pid.trim())).unwrap().flatten();
+        while signal == Signal::STOP && threads().any(may_run) {
+            std::thread::yield_now();
+        }
     }
 
     /// Takes the name of a line of the kernel's status of the process, such as `VmHWM`.

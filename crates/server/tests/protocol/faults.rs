@@ -1,9 +1,10 @@
 //! What a client hears when something strikes while its connection waits, and what has then happened.
 
-use std::{fs, io, iter};
+use std::{io, iter};
 
 use postgres::Client;
 use postgres::error::SqlState;
+use rustix::process::Signal;
 
 use crate::harness::{Cluster, ask, eventually};
 use crate::wire::{self, Wire};
@@ -125,18 +126,6 @@ fn bank() -> (Cluster, Client) {
         INSERT INTO other VALUES (1, 0)";
     admin.batch_execute(schema).unwrap();
     (cluster, admin)
-}
-
-/// On a busy machine, a node's threads may run on for a while after the signal has been sent.
-fn pause(cluster: &Cluster, node: u16) {
-    cluster.signal(node, rustix::process::Signal::STOP);
-    let pid = fs::read_to_string(cluster.node_dir(node).join("pid")).unwrap();
-    eventually("the node has stopped", || {
-        fs::read_dir(format!("/proc/{}/task", pid.trim())).unwrap().flatten().all(|thread| {
-            let status = fs::read_to_string(thread.path().join("status"));
-            status.is_ok_and(|status| status.contains("(stopped)"))
-        })
-    });
 }
 
 /// What has been debited, and what credited.
@@ -304,7 +293,6 @@ fn a_commit_that_notifies_many_channels_does_not_wait_for_an_idle_transaction() 
 /// The commits wait to post their notifications, since the system partition does not answer.
 #[test]
 fn the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits() {
-    use rustix::process::Signal;
     let (cluster, mut admin) = bank();
     let sql = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";
     let system: u16 = ask(&mut admin, sql).parse().unwrap();
@@ -329,7 +317,7 @@ fn the_last_wait_of_a_commit_can_be_ended_and_the_outcome_fits() {
         terminator.must(&["BEGIN", "SELECT"]);
         terminator
     }));
-    [system, third].into_iter().for_each(|node| pause(&cluster, node));
+    [system, third].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
     clients.iter_mut().for_each(|(client, _)| client.send(&["COMMIT"]));
     for (client, end) in clients.iter_mut().filter(|it| it.1 != "kill") {
         if *end == "cancel" {
@@ -455,12 +443,12 @@ fn a_termination_does_not_answer_what_a_driver_sends_after_a_commit() {
     terminator.must(&["BEGIN", "SELECT"]);
 
     // The insert is logged, and can no longer be called off, as it waits for its backup replica.
-    others.into_iter().for_each(|node| pause(&cluster, node));
+    others.into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
     client.send(&["INSERT INTO t VALUES (1)"]);
     terminator
         .send(&["SELECT pg_sleep(0.3)", &format!("SELECT pg_terminate_backend({})", client.pid)]);
     std::thread::sleep(std::time::Duration::from_millis(600));
-    others.into_iter().for_each(|node| cluster.signal(node, rustix::process::Signal::CONT));
+    others.into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
     let mut heard = client.hear();
     terminator.hear();
     heard.extend(client.run(&["DEALLOCATE ALL"]));
@@ -567,10 +555,10 @@ fn temporary_tables_end_with_their_session_whatever_it_has_set() {
 #[test]
 fn a_node_that_is_cut_off_does_not_deny_a_database() {
     let (cluster, mut admin) = bank();
-    cluster.signal(2, rustix::process::Signal::STOP);
+    cluster.signal(2, Signal::STOP);
     eventually("it is made", || admin.batch_execute("CREATE DATABASE shop").is_ok());
     (0..2).for_each(|node| cluster.kill(node));
-    cluster.signal(2, rustix::process::Signal::CONT);
+    cluster.signal(2, Signal::CONT);
     let mut wire = Wire::open(cluster.sql_port(2));
     wire.send(&wire::with_length(b"\0\x03\0\0user\0shardline\0database\0shop\0\0"));
     // It may yet find the change among the messages that were on their way.
@@ -594,11 +582,11 @@ fn a_cancel_or_a_timeout_ends_a_command_of_replication() {
     ask(&mut admin, &format!("SELECT pg_cancel_backend({})", reader.pid));
     assert_eq!(error_in(&reader.hear()), Some("57014"));
 
-    (1..3).for_each(|node| pause(&cluster, node));
+    (1..3).for_each(|node| cluster.signal(node, Signal::STOP));
     for command in ["IDENTIFY_SYSTEM", "CREATE_REPLICATION_SLOT t LOGICAL pgoutput"] {
         assert_eq!(error_in(&other.run(&[command])), Some("57014"), "{command}");
     }
-    (1..3).for_each(|node| cluster.signal(node, rustix::process::Signal::CONT));
+    (1..3).for_each(|node| cluster.signal(node, Signal::CONT));
 }
 
 /// Older releases of pgjdbc start every binary array at 0, and PostgreSQL would keep that.
@@ -638,7 +626,6 @@ fn an_array_from_jdbc_that_starts_at_zero_is_refused_wherever_its_bounds_could_s
 /// There are so many clients that some are in the last transaction of a command when the nodes stop.
 #[test]
 fn a_command_of_replication_that_is_refused_has_changed_no_slot() {
-    use rustix::process::Signal;
     let (cluster, mut admin) = bank();
     let sql = "SELECT right(primary_node, 1) FROM shardline_partitions WHERE partition = 0";
     let system: u16 = ask(&mut admin, sql).parse().unwrap();
@@ -663,7 +650,7 @@ fn a_command_of_replication_that_is_refused_has_changed_no_slot() {
     }));
     drop(answered);
     answers.iter().take(500).for_each(drop);
-    stopped.into_iter().for_each(|node| pause(&cluster, node));
+    stopped.into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
     let ends = Vec::from_iter(clients.into_iter().map(|client| client.join().unwrap()));
     stopped.into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
     cluster.wait();

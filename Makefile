@@ -18,8 +18,8 @@ CORES   := $(shell nproc)
 TESTS   := --workspace --locked
 SIDE_BY_SIDE := --no-print-directory --keep-going --output-sync=recurse
 
-.PHONY: build build-quick build-demo package image demo stop test prepare-tests build-tests nextest clients applications previous-release \
-    test-checker test-s3 test-deploy test-applications test-upgrade test-known-issues test-training test-faults test-promises \
+.PHONY: build build-quick build-demo package image demo stop test prepare-tests build-tests nextest clients applications drivers previous-release \
+    test-checker test-s3 test-deploy test-applications test-upgrade test-known-issues test-replay test-drivers test-training test-faults test-promises \
     soak soak-cold simulate simulate-scale simulate-faults simulate-seeds fuzz build-checker build-bill count test-count lint packages
 
 # The fastest binary, for releases and benchmarks. It is compiled twice, the second time with a profile.
@@ -192,6 +192,17 @@ previous-release: packages
 # A case for each known issue, which is expected to fail. Needs root.
 test-known-issues: build-quick previous-release
 	tests/known-issues/run -j $$(($(CORES) < 16 ? 4 : 8)) $(ARGS)
+
+# Random transactions on busy rows, under faults, replayed on PostgreSQL. Needs root. ARGS=-h has longer runs.
+test-replay: build-quick
+	SHARDLINE=$(BINARY) tests/replay/run --seed $(SEED) $(ARGS)
+
+# What five drivers' pools are told through terminations and restarts, against the rows.
+test-drivers: build-quick drivers
+	SHARDLINE=$(BINARY) tests/drivers/run
+
+drivers:
+	tests/drivers/install
 
 # Runs the workloads that `make build` takes its profile from, without its two builds.
 test-training: build-quick

@@ -53,11 +53,12 @@ def ten_ports() -> Iterator[int]:
 class Trial(Cluster):
     def check_nodes(self) -> None:
         """Call it only while no node is meant to be down."""
+        # A process has no command line while it replaces its program, as in a planned restart.
+        dead = self.dead() and (time.sleep(5) or self.dead())
         if panics := [line for node in range(self.nodes) for line in self.log(node).splitlines() if "panicked at" in line]:
             raise Broken(f"a node panicked: {panics[0]}")
-        # A process has no command line while it replaces its program, as in a planned restart.
-        if self.dead() and (time.sleep(5) or self.dead()):
-            raise Broken("a node ended by itself:\n" + "".join(self.log(node)[-2000:] for node in self.dead()))
+        if dead:
+            raise Broken("a node ended by itself:\n" + "".join(self.log(node)[-2000:] for node in dead))
 
     def until(self, what: str, is_so: Callable[[], object]) -> None:
         deadline = time.monotonic() + PATIENCE

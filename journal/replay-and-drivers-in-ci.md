@@ -11,7 +11,7 @@ Testers found them with loads that took minutes, needed network namespaces, and 
 
 **Serial ids are compared only by their order within one account.** Their values cannot be repeated, and the order is what ledgers rely on.
 
-**Clients start on a common beat of 50 ms.** That gives hundreds of groups in a record of 3,000 to 4,000 commits, which replays in 2 to 7 s.
+**Clients start on a common beat of 50 ms.** That gives hundreds of groups in a record of 2,500 to 5,000 commits, which replays in 2 to 15 s on a busy machine.
 
 **The first load passed on 0.6.** It had 40 functions of one to four random steps, and a new mix every 200 transactions. A quarter of its transactions failed on an empty account.
 Now each step also has a function of its own, the mix changes twice as often, and credits with ledger entries refill the accounts.

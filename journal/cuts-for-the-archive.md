@@ -51,7 +51,8 @@ These restores could still go back by 0.5 s. Four nodes of one core with eight p
 | 950 | 34 | 11 | 0 of 12 |
 | 1,100, which was all that it could do | 30 | 10 | 0 of 13 |
 
-The last column proves little: the build from before had no hole in 49 such restores either, and one in 25 of the tester's case. The evidence for the rule is the simulator's. Nothing was measured at Kestrel's rate, where we expect no cuts.
+The last column proves little: the build from before had no hole in 49 such restores either, and one in 25 of the tester's case. The evidence for the rule is the simulator's: without the test of the synced clocks, seed 800000000973 restores a later commit without an earlier one.
+The tester's case no longer shows. With 1,100 partitions, where there are no cuts, it did not end in ten minutes, so what is left has no case. Nothing was measured at Kestrel's rate, where we expect no cuts.
 Its payments are published, so their tickets order them already.
 
 ## What it costs

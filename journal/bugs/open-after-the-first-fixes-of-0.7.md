@@ -18,7 +18,7 @@ The causes were read, and no fix has been tried unless an entry says so. Their o
 - **It takes:** four nodes on three machines. The machine with two has a file system for each, and is put back to a snapshot during an outage. The cluster has restarted since the snapshot.
 - **Seen:** nothing serves after 20 s, 2 of 2. A *good* node logs "this node's peers know nothing of its epochs", for which refusals.md says "Empty whichever are wrong". `status` says only "recovering, among nodes that all run". Emptying the two old disks cures it.
 - **Cause:** `upholds` counts denials by machine and disk, but support by machine. A snapshot of a VM has all its volumes.
-- **Fix:** it looks the same as listed-6 from the disks, so this is a choice. Put it in promises.md and the changelog, and have `status` name the two sides.
+- **Fix:** it [looks the same as listed-6](../twins.md) from the disks, so this is a choice. Put it in promises.md and the changelog, and have `status` name the two sides.
 - [Its case](../../tests/known-issues/cases/machines/one-reverted-machine-with-two-disks-stops-the-cluster.py).
 
 ## limits-4: Nodes that cannot audit can keep their partitions

@@ -212,7 +212,7 @@ fn every_promise_holds_with_several_shards_in_a_node() {
 #[test]
 fn an_archive_restores_whole_transactions_with_all_that_they_read() {
     let paths = ["restored with a transaction in doubt", "archive_backlog_inherited"];
-    run_theme(ARCHIVED_SEEDS, 150, &paths);
+    run_theme(ARCHIVED_SEEDS, 150, &[paths[0], paths[1], "restored to a cut"]);
     for first in [
         FIRST_LAST_AGENT_SEED,
         FIRST_CATALOG_SEED,

@@ -8,7 +8,7 @@ CREATE TABLE payments (
     request_id uuid PRIMARY KEY,
     payer      bigint NOT NULL,
     payee      bigint NOT NULL,
-    amount     numeric(18, 2) NOT NULL CHECK (amount > 0),
+    amount     numeric(18, 2) NOT NULL CHECK (amount > 0 AND amount <> 'NaN'),
     paid_at    timestamptz NOT NULL DEFAULT now()
 );
 
@@ -22,15 +22,19 @@ BEGIN
     IF EXISTS (SELECT FROM refusals WHERE request_id = request) THEN
         RETURN 'refused';
     END IF;
+    -- Or each purse would round a half cent its own way.
+    price := round(price, 2);
     INSERT INTO payments (request_id, payer, payee, amount)
     VALUES (request, from_id, to_id, price) ON CONFLICT DO NOTHING;
     IF NOT FOUND THEN
         RETURN 'already paid';
     END IF;
     UPDATE purses SET balance = balance - price WHERE id = from_id;
+    IF NOT FOUND THEN RAISE no_data_found; END IF;
     UPDATE purses SET balance = balance + price WHERE id = to_id;
+    IF NOT FOUND THEN RAISE no_data_found; END IF;
     RETURN 'paid';
-EXCEPTION WHEN check_violation THEN
+EXCEPTION WHEN check_violation OR no_data_found THEN
     INSERT INTO refusals VALUES (request);
     RETURN 'refused';
 END $$;

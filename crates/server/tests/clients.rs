@@ -122,6 +122,22 @@ fn a_payment_that_the_examples_refuse_is_never_paid() {
 }
 
 #[test]
+fn the_examples_payment_neither_makes_nor_destroys_money() {
+    let cluster = bank();
+    let mut admin = cluster.connect(0);
+    for (arguments, answer) in [
+        ("1, 77, 10", "refused"),
+        ("77, 2, 10", "refused"),
+        ("1, 2, 'NaN'", "refused"),
+        ("1, 2, 0.005", "paid"),
+    ] {
+        let pay = format!("SELECT pay_once(gen_random_uuid(), {arguments})");
+        assert_eq!(ask(&mut admin, &pay), answer, "{arguments}");
+        assert_eq!(ask(&mut admin, "SELECT sum(balance) FROM purses"), "1000.00", "{arguments}");
+    }
+}
+
+#[test]
 fn the_examples_go_on_to_another_node_in_a_planned_restart() {
     let cluster = bank();
     cluster.run(&["restart", "--node", "1", "--prepare", "--notice", "0"]);

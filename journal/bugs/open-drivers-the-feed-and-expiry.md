@@ -15,8 +15,6 @@ Promises go by their numbers in [the list](../promise-list.md), and paths leave 
 
 - **A frozen first host holds a subscriber for good.** It times out, connects to the same host again, and PostgreSQL ignores `connect_timeout` there. Its slot was lost (one run). The manual's "Name several nodes" does not help, so advise a load balancer.
 - **In a planned restart, committed calls end in a broken connection.** The `57P01` answers the driver's own follow-up: asyncpg's reset, or the extra Sync with which psycopg leaves a pipeline. That hit 71 of asyncpg's 96 closed connections, and most of psycopg's in pipeline mode. The outcome reads as unknown, so it is safe, but promise 274 says that no payment fails. psycopg's `DEALLOCATE` after a statement might show the `57P01` itself (not tried).
-- `pay_once` in `examples/clients/schema.sql` answers "paid" for a payer or payee that does not exist, and so makes or destroys money (read only).
-- After a publication is renamed or dropped, a consumer that reconnects from beyond that change may get `42704`, though the manual says that its stream goes on (read only: `Publications::new`).
 - `UPDATE` of a partitioned table gets `55000` if any table partition lacks a replica identity, where PostgreSQL leaves out the pruned ones. With `REPLICA IDENTITY FULL` only on the parent, the old row is sent, and PostgreSQL sends none.
 - A chain of expired rows that refer to each other, as by `previous_id`, loses about a row a sweep: 6 of 200 in 65 s.
 - `EXECUTE` of a `DECLARE` that Parse has prepared returns the query's rows, and opens no cursor.

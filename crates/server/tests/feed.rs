@@ -602,6 +602,37 @@ fn a_stream_follows_its_publication_through_a_rename() {
 }
 
 #[test]
+fn a_stream_resumes_after_its_publication_is_renamed_or_dropped() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    let client = &mut cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    for (name, change, later) in [
+        ("renamed", "ALTER PUBLICATION renamed RENAME TO other", ""),
+        ("dropped", "DROP PUBLICATION dropped", "CREATE PUBLICATION dropped FOR TABLE t"),
+    ] {
+        client.batch_execute(&format!("CREATE PUBLICATION {name} FOR TABLE t")).unwrap();
+        create_slot(client, name);
+        let first = Reader::of(&cluster, 0, name, 0);
+        client.batch_execute(change).unwrap();
+        let beyond = ask(client, "SELECT pg_current_wal_lsn() - '0/0'").parse().unwrap();
+        drop(first);
+        let mut second = Reader::of(&cluster, 0, name, beyond);
+        client.batch_execute(later).unwrap();
+        client.batch_execute("INSERT INTO t VALUES (1)").unwrap();
+        assert_eq!(second.next_text(), "t(id=1)");
+        client.batch_execute("DELETE FROM t").unwrap();
+    }
+
+    // A new slot never had that name, however often its consumer tries.
+    client.batch_execute("ALTER PUBLICATION other RENAME TO old; DROP PUBLICATION old").unwrap();
+    create_slot(client, "other");
+    let mut reader = Reader::connect(&cluster, 0);
+    for _ in 0..2 {
+        assert_eq!(reader.start("other", 0).unwrap_err(), "42704");
+    }
+}
+
+#[test]
 fn expiry_waits_for_a_slot_whose_publication_is_renamed_or_misspelt() {
     let cluster = Cluster::start_with(1, &["--partitions", "2"]);
     let client = &mut cluster.connect(0);

@@ -83,7 +83,12 @@ impl Publications {
     ) -> Result<Self> {
         let now = present.schema(then.database)?;
         let find = |name: &String| {
-            let id = then.publication_named(name).or(now.publication_named(name))?.id;
+            let id = match then.publication_named(name).or(now.publication_named(name)) {
+                Ok(publication) => publication.id,
+                // It was renamed or dropped before this position. `ids_in` finds it if it still exists.
+                Err(_) if now.knows_publication(name) => Oid::default(),
+                Err(error) => return Err(error),
+            };
             Ok((name.clone(), id))
         };
         Ok(Publications {

@@ -101,8 +101,8 @@ pub async fn before_skip(slots: Slots<'_>, slot: &Slot, end: Lsn) -> Flow<()> {
     slots.end_permits(slot.database).await
 }
 
-/// Fails for a name that is new to a slot, and by which its stream would find no publication. If the
-/// slot recorded it, the name would pass for one that an earlier release has renamed.
+/// Fails for a name that is new to a slot, and that no publication has now or had at its position. If
+/// the slot recorded it, the name would pass for one that was renamed or dropped under its consumer.
 pub async fn check_names(slots: Slots<'_>, slot: &Slot, names: &[String]) -> Flow<()> {
     let read = slot.last_read().unwrap_or_default();
     let mut unknown = Vec::from_iter(names.iter().filter(|it| !read.contains(it)));
@@ -110,8 +110,10 @@ pub async fn check_names(slots: Slots<'_>, slot: &Slot, names: &[String]) -> Flo
         return Ok(());
     }
     let schema = schema_of(slots, slot).await?;
-    unknown.retain(|it| !schema.knows_publication(it));
-    if !unknown.is_empty() && slot.last_read().is_none() {
+    unknown.retain(|it| schema.find_publication(it).is_none());
+    let may_have_been =
+        |name: &&String| slot.last_read().is_none() || schema.knows_publication(name);
+    if !unknown.is_empty() && unknown.iter().all(may_have_been) {
         let (client, start) =
             (&slots.sessions.client, feed::timestamp_before(slot.position.unwrap_or_default()));
         let history =

@@ -53,6 +53,8 @@ pub struct Options {
     pub max_queue_wait: Duration,
     /// What `max_connections` limits. All the shards of a node must have the same one.
     pub roster: Arc<Roster>,
+    /// The shards share this too.
+    pub late_writers: Arc<crate::LateWriters>,
     /// Whether each slot that is read gets a thread. Without, a run on simulated time is repeatable.
     pub has_feed_threads: bool,
     pub standing: JudgeStanding,
@@ -67,6 +69,7 @@ impl Default for Options {
             max_connections: 10_000,
             max_queue_wait: DEFAULT_MAX_WAIT,
             roster: Arc::default(),
+            late_writers: Arc::default(),
             has_feed_threads: false,
             standing: Arc::new(|_| Standing::Serving),
         }

@@ -289,3 +289,36 @@ fn the_log_of_lock_waits_names_the_cure() {
     ask(&mut job, "COMMIT");
     assert_eq!(queue.map(|it| it().1), ["1"; 4]);
 }
+
+#[test]
+fn a_block_that_gave_way_commits_when_it_is_retried_on_another_connection() {
+    let cluster = Cluster::start_with(1, &["--partitions", "4", "--", "--cores", "2"]);
+    let [mut first, mut second, mut observer] = [0; 3].map(|node| cluster.connect(node));
+    ask(
+        &mut first,
+        "CREATE TABLE purses (id int PRIMARY KEY, cents int); CREATE TABLE slips (n int)",
+    );
+    ask(&mut first, "INSERT INTO purses VALUES (1, 0)");
+    let read = |client: &mut postgres::Client| {
+        for statement in ["BEGIN", "SELECT 1", "SELECT cents FROM purses WHERE id = 1"] {
+            client.batch_execute(statement).unwrap();
+        }
+    };
+    let pay = "UPDATE purses SET cents = cents + 1 WHERE id = 1";
+    read(&mut first);
+    assert_eq!(ask(&mut observer, pay), "");
+    assert_eq!(ask(&mut first, "INSERT INTO slips VALUES (1)"), "40001");
+    ask(&mut first, "ROLLBACK");
+
+    read(&mut second);
+    let payment = crate::sessions::wait_in(cluster.connect(0), pay, "tuple", &mut observer);
+    // Well past the time at which it would give way.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    assert_eq!(ask(&mut second, "INSERT INTO slips VALUES (1)"), "");
+    assert_eq!(ask(&mut second, "COMMIT"), "");
+    drop(payment());
+
+    // The next one that begins so gives way again.
+    read(&mut second);
+    assert_eq!(ask(&mut observer, &format!("SET statement_timeout = '15s'; {pay}")), "");
+}

@@ -224,6 +224,9 @@ impl Dispatch<'_, '_> {
             }
             reply.clear();
         }
+        if !is_whole {
+            keep_locks_if_retry(session, script)?;
+        }
         let job = if is_whole { script.encode_as_only_step() } else { script.encode() };
         let read = boxed(|| run_step(session, watch, job, reply)).await;
         pass.iter_mut().for_each(|pass| pass.has_finished = read.is_ok());
@@ -317,6 +320,21 @@ fn log_if_overloaded(session: &Session, failure: &Failure, coordinator: Coordina
     frontend.overload_log.borrow_mut().note_refusal(partition, table);
 }
 
+#[inline(never)]
+fn keep_locks_if_retry(session: &mut Session, script: &Script) -> Result<()> {
+    let has_snapshot = session.transaction.block.as_ref().is_some_and(|it| it.reads_snapshot());
+    if has_snapshot || session.modes().read_only {
+        return Ok(());
+    }
+    let Session { frontend, transaction, inherited_age, settings, .. } = session;
+    let who = (settings.current.role().id, settings.current.database);
+    script.queries(0).for_each(|it| transaction.beginning.extend((who, &it.source.key)));
+    if transaction.beginning.is_retry(&frontend.options.late_writers) {
+        transaction.open_block(&frontend.client, inherited_age)?.keep_locks();
+    }
+    Ok(())
+}
+
 async fn run_step(
     session: &mut Session<'_>,
     watch: &mut Watch<'_>,
@@ -335,6 +353,11 @@ async fn run_step(
     });
     if let Ok(Err(failure)) = &result {
         log_if_overloaded(session, failure, Coordinator::Gateway);
+        if let (Failure::Aborted(Abort::WroteOnSnapshot), Some((began, _))) =
+            (failure, session.transaction.start)
+        {
+            frontend.options.late_writers.add(&session.transaction.beginning, began);
+        }
     }
     session.transaction.has_run = true;
     let timing = &mut session.transaction.timing;

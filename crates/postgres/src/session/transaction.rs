@@ -34,6 +34,7 @@ pub struct Transaction {
     pub audit: Option<Box<shardline_sql::AuditTrail>>,
     /// Present from the first step until the locks are given up.
     pub block: Option<Box<Interactive>>,
+    pub beginning: crate::late_writers::Beginning,
     /// Why the block was given up, if the transaction has outlived it.
     loss: Option<SqlError>,
     /// What to go back to on a rollback, if it has changed any setting.

@@ -217,6 +217,14 @@ impl Interactive {
         txn
     }
 
+    /// It will not give way to a writer, unless it has begun to.
+    pub fn keep_locks(&mut self) {
+        self.keeps_locks = true;
+        if let Some(txn) = self.txn.as_ref().filter(|it| it.has_only_read()) {
+            _ = txn.keep_locks();
+        }
+    }
+
     pub fn reads_snapshot(&self) -> bool {
         self.txn.as_ref().is_some_and(|txn| txn.reads_snapshot())
     }

@@ -180,6 +180,7 @@ pub async fn serve(setup: Setup, failures: Sender<Error>) -> Result<Infallible> 
         max_connections: args.max_connections,
         max_queue_wait: args.max_queue_wait.into(),
         roster: Arc::default(),
+        late_writers: Arc::default(),
         has_feed_threads: true,
         standing: Arc::new(move |setting| judge.standing(setting)),
     };

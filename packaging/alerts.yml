@@ -55,6 +55,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is refusing transactions."
           description: "Look for a held lock or a slow statement, and else add nodes."
+      - alert: ShardlineTransactionsFailing
+        expr: shardline_problem{name="transactions_failing"} > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Over a fifth of the transactions on {{ $labels.instance }} fail."
+          description: "`shardline cluster status` has the commonest error, and the console shows the statements."
+      - alert: ShardlineConnectionsFull
+        expr: shardline_problem{name="connections_full"} > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing logins, since it has too many connections."
+          description: "Close idle connections, or raise `--max-connections`."
       - alert: ShardlineMemoryFull
         expr: shardline_problem{name="memory_full"} > 0
         labels: {severity: page}
@@ -155,6 +169,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "One commit in a hundred takes over {{ $value | humanizeDuration }}."
+          description: "The console shows the statements that take the most time."
+      - alert: ShardlineTransactionsSlow
+        expr: shardline_problem{name="transactions_slow"} > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over a fifth of the transactions on {{ $labels.instance }} take more than a second."
           description: "The console shows the statements that take the most time."
       - alert: ShardlineFeedBehind
         expr: shardline_problem{name="feed_behind"} > 0

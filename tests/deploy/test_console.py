@@ -4,7 +4,7 @@ import os
 import signal
 
 from browser import Browser
-from support import PORT, Case, eventually
+from support import PORT, Case, eventually, run
 
 OVERFLOWS = "[document.documentElement, ...document.querySelectorAll('dd')].some((it) => it.scrollWidth > it.clientWidth)"
 
@@ -32,6 +32,26 @@ class Console(Case):
         for order, first in [("calls_a_second", 'SELECT $1 AS "<i>often"'), ("longest_ms", "SELECT pg_sleep")]:
             browser.evaluate(f"document.querySelector('button[value={order}]').click()")
             eventually(lambda first=first: browser.text("statements").strip().startswith(first))
+
+        assert "no archive" in browser.text("archive")
+        selected = browser.evaluate("getSelection().selectAllChildren(document.querySelector('#statements td')); `${getSelection()}`")
+        seen_at = browser.text("source")
+        eventually(lambda: browser.text("source") != seen_at)
+        assert selected and browser.evaluate("`${getSelection()}`") == selected
+        browser.evaluate("getSelection().empty()")
+        numbers = "import('/console/canvas.js').then((it) => [6290, 0.00000467, 0].map(it.plain))"
+        assert browser.evaluate(numbers) == ["6,290", "<0.01", "0"]
+
+        def failures_turn_the_banner_red() -> None:
+            run("psql", "-X", "-h", "127.0.0.1", "-p", PORT, "-U", "shardline", *["-cSELECT 1 / 0"] * 40, "-cSELECT")
+            assert "most often with 22012" in browser.text("health")
+            assert browser.evaluate("document.getElementById('health').className") == "bad"
+
+        eventually(failures_turn_the_banner_red)
+
+        browser.evaluate("window.realFetch = fetch; fetch = async () => new Response('', {status: 401})")
+        eventually(lambda: browser.text("health").startswith("This node refuses the token"))
+        browser.evaluate("fetch = realFetch")
 
         self.signal(3, signal.SIGKILL)
         eventually(lambda: browser.text("health").startswith("node-3 does not answer"))

@@ -265,7 +265,7 @@ impl<'a> Connection<'a> {
                 }
                 self.pipeline.link.output.error(&error);
                 self.pipeline.session.note_for_audit(error.code);
-                self.pipeline.session.fail();
+                self.pipeline.session.fail(error.code);
                 self.skipping = true;
                 self.pipeline.link.flush_wanted = true;
                 Ok(())

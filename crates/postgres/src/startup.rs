@@ -57,7 +57,8 @@ pub fn is_only_a_greeting(sent: &[u8]) -> bool {
     code != CANCEL_REQUEST && sent.len() <= length as usize
 }
 
-fn too_many_clients() -> SqlError {
+fn too_many_clients(frontend: &Frontend) -> SqlError {
+    frontend.metrics.borrow_mut().turned_away_at = Some(crate::clock::instant());
     SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
 }
 
@@ -163,7 +164,7 @@ impl Startup<'_> {
         self.check_open()?;
         let Frontend { options, client, .. } = self.frontend;
         let seat = options.roster.take_seat(client.node(), self.most_sessions(entry.superuser));
-        let mut seat = seat.ok_or_else(too_many_clients)?;
+        let mut seat = seat.ok_or_else(|| too_many_clients(self.frontend))?;
         engine.count_session(&catalog, &scopes.current, &mut seat)?;
         audit(&[
             ("event", "login".into()),
@@ -253,7 +254,7 @@ impl Startup<'_> {
             return Err(error.with_hint("Start it with --join, or run \"shardline cluster init\"."));
         }
         if self.frontend.options.roster.count() >= self.most_sessions(is_superuser) {
-            return Err(too_many_clients());
+            return Err(too_many_clients(self.frontend));
         }
         Ok(())
     }

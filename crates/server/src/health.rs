@@ -8,12 +8,17 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use shardline_archive::Report;
+use shardline_postgres::Outcomes;
 use shardline_replication::{CopyState, MemberState, Status};
+use shardline_transaction::CatalogVersion;
 
 use crate::node::{Handle, Server, Shard, StoredFiles};
 use crate::text::names;
 
 pub const DEPOSED: &str = "deposed";
+pub const LOCK_HELD_LONG: &str = "lock_held_long";
+/// Fewer failed or slow transactions could be one person's, at a prompt.
+const FEWEST_TROUBLED: u64 = 20;
 const LONG_LOCK_WAIT: Duration = Duration::from_secs(5);
 /// A refusal or an unknown outcome counts for so long, so that no scrape misses it.
 const REFUSAL_LASTS: Duration = Duration::from_mins(1);
@@ -43,6 +48,7 @@ pub struct Check {
     pub text: &'static str,
     advice: &'static str,
     has_failed: fn(&Facts) -> bool,
+    detail: fn(&Facts) -> Option<String>,
 }
 
 const fn check(
@@ -51,7 +57,11 @@ const fn check(
     text: &'static str,
     advice: &'static str,
 ) -> Check {
-    Check { name, severity, fails_readiness: false, text, advice, has_failed }
+    Check { name, severity, fails_readiness: false, text, advice, has_failed, detail: |_| None }
+}
+
+const fn detailed(detail: fn(&Facts) -> Option<String>, check: Check) -> Check {
+    Check { detail, ..check }
 }
 
 const fn unready(check: Check) -> Check {
@@ -84,16 +94,23 @@ pub const CHECKS: &[Check] = {
             "No node can supply some files of cold rows", "Bring back a node that had them, restore a backup, or accept the loss."),
         check(("outcomes_unknown", Page), |it| is_within(it.shards.unknown_at, UNKNOWN_OUTCOME_LASTS),
             "Clients have got 08007 in the last five minutes", "`shardline_outcome` settles each one."),
-        check(("lock_held_long", Page), |it| it.shards.lock_wait > LONG_LOCK_WAIT,
+        check((LOCK_HELD_LONG, Page), |it| it.shards.lock_wait > LONG_LOCK_WAIT,
             "A transaction has waited over 5 s for a row", "`shardline_lock_waits` names the holder."),
         check(("overloaded", Page), |it| is_within(it.shards.shed_at, REFUSAL_LASTS),
             "Transactions have been refused for overload in the last minute", "Look for a held lock or a slow statement, and else add nodes."),
+        // These leave the node ready, or one bad client could take every node out of service.
+        detailed(Facts::describe_failures, check(("transactions_failing", Page), |it| it.are_many(it.shards.outcomes.failed()),
+            "Over a fifth of transactions fail", "The console's top statements show which.")),
+        check(("connections_full", Page), |it| is_within(it.shards.turned_away_at, REFUSAL_LASTS),
+            "Logins have been refused for too many connections in the last minute", "Close idle connections, or raise `--max-connections`."),
+        check(("transactions_slow", Ticket), |it| it.are_many(it.shards.outcomes.slow),
+            "Over a fifth of transactions take more than a second", "The console's top statements show which."),
         check(("slot_lost", Page), |it| it.shards.lost_slots > 0,
             "A replication slot has lost changes", "Catch its consumer up from the tables, and then resume expiry."),
         check(("archive_behind", Page), |it| it.archive_is(|it| it.lag_seconds > LONG_ARCHIVE_LAG_SECONDS),
             "The archive is over 10 s behind", "Look at the store, and at the network to it."),
-        check(("archive_failing", Ticket), |it| it.archive_is(|it| !it.errors.is_empty()),
-            "The archive cannot be used", "`shardline cluster status` shows each node's errors."),
+        detailed(Facts::describe_archive_error, check(("archive_failing", Ticket), |it| it.archive_is(|it| !it.errors.is_empty()),
+            "The archive cannot be used", "`shardline cluster status` shows each node's errors.")),
         check(("archive_lacks_bases", Ticket), |it| it.archive_is(|it| it.awaiting_base > 0),
             "Some partitions may not be restorable until they have a new base", "Look at the store, and at the network to it."),
         check(("archive_stale", Ticket), |it| it.archive_is(|it| it.contents.as_ref().is_some_and(|it| it.age() > STALE_ARCHIVE)),
@@ -109,7 +126,7 @@ pub const CHECKS: &[Check] = {
         check(("damaged_log_takes_room", Notice), |it| it.has_large_damaged_log,
             "A damaged log takes much of the disk", "If a rebuild waits for room, move the node's `log/set-aside-N` to another disk."),
         // A drained node may not be sent the catalog, which has the setting.
-        check(("no_archive", Notice), |it| it.is_active() && it.archive.is_none(),
+        check(("no_archive", Notice), |it| it.is_active() && it.knows_of_no_archive(),
             "The cluster has no archive", "`shardline backup --continuous` starts one."),
     ]
 };
@@ -138,6 +155,10 @@ struct ShardFacts {
     lock_wait: Duration,
     shed_at: Option<Instant>,
     unknown_at: Option<Instant>,
+    turned_away_at: Option<Instant>,
+    outcomes: Outcomes,
+    /// The latest catalog's version, and its setting.
+    archive_setting: (CatalogVersion, Option<Vec<u8>>),
     lost_slots: usize,
     feed_lag: Duration,
     paused_tables: usize,
@@ -179,6 +200,9 @@ impl ShardFacts {
             lock_wait: shard.node().client().longest_lock_wait(),
             shed_at: sql.shed_at,
             unknown_at: sql.unknown_at,
+            turned_away_at: sql.turned_away_at,
+            outcomes: sql.outcomes(),
+            archive_setting: shard.node().client().archive_setting(),
             lost_slots: feed.lost_slots,
             feed_lag: feed.lag,
             paused_tables: expiry.paused_tables,
@@ -192,6 +216,9 @@ impl ShardFacts {
             lock_wait: self.lock_wait.max(other.lock_wait),
             shed_at: self.shed_at.max(other.shed_at),
             unknown_at: self.unknown_at.max(other.unknown_at),
+            turned_away_at: self.turned_away_at.max(other.turned_away_at),
+            outcomes: self.outcomes.merge(other.outcomes),
+            archive_setting: self.archive_setting.max(other.archive_setting),
             lost_slots: self.lost_slots.max(other.lost_slots),
             feed_lag: self.feed_lag.max(other.feed_lag),
             paused_tables: self.paused_tables.max(other.paused_tables),
@@ -242,6 +269,33 @@ impl Facts {
         self.archive.as_ref().is_some_and(test)
     }
 
+    /// A node that has just started has no catalog yet.
+    fn knows_of_no_archive(&self) -> bool {
+        let (version, setting) = &self.shards.archive_setting;
+        *version != CatalogVersion::default() && setting.is_none()
+    }
+
+    fn describe_archive_error(&self) -> Option<String> {
+        let Report { setting, errors, .. } = self.archive.as_ref()?;
+        Some(format!("{}: {}", setting.source.place, errors.values().next()?))
+    }
+
+    fn ended_lately(&self) -> u64 {
+        self.shards.outcomes.committed + self.shards.outcomes.failed()
+    }
+
+    fn are_many(&self, transactions: u64) -> bool {
+        transactions >= FEWEST_TROUBLED && 5 * transactions > self.ended_lately()
+    }
+
+    fn describe_failures(&self) -> Option<String> {
+        let ShardFacts { outcomes, status, .. } = &self.shards;
+        let code = outcomes.commonest_error()?;
+        let percent = 100 * outcomes.failed() / self.ended_lately();
+        let name = code.condition().map(|it| format!(", {it}")).unwrap_or_default();
+        Some(format!("{percent}% on {}, most often with {code}{name}", status.profile.name))
+    }
+
     /// Every check, with whether it has failed.
     pub fn judge(&self) -> impl Iterator<Item = (&'static Check, bool)> {
         CHECKS.iter().map(|check| (check, (check.has_failed)(self)))
@@ -252,7 +306,8 @@ impl Facts {
         let problems = failed.map(|(check, _)| Problem {
             name: check.name.into(),
             severity: check.severity,
-            text: check.text.into(),
+            text: (check.detail)(self)
+                .map_or(check.text.into(), |it| format!("{}: {it}", check.text)),
             advice: check.advice.into(),
         });
         Health { problems: problems.collect(), vitals: self.vitals.clone() }

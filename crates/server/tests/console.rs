@@ -109,3 +109,21 @@ fn the_console_shows_every_queue_and_the_waits_that_have_not_ended() {
         view(&cluster, 2)["statements"].to_string().matches("(queryid ").count() == 2
     });
 }
+
+#[test]
+fn a_console_that_is_opened_later_lists_a_slow_statement() {
+    let cluster = Cluster::start_with(1, &["--partitions", "2"]);
+    ask(&mut cluster.connect(0), "SELECT pg_sleep(0.2)");
+    eventually("it is listed", || view(&cluster, 0)["statements"].to_string().contains("pg_sleep"));
+}
+
+#[test]
+fn a_planned_restart_is_no_warning() {
+    let cluster = Cluster::start_with(4, &["--partitions", "8"]);
+    cluster.wait();
+    cluster.run(&["restart", "--node", "3", "--prepare", "--notice", "0"]);
+    cluster.kill(3);
+    eventually("it is named", || {
+        view(&cluster, 0)["findings"].to_string().contains("A planned restart of node-3")
+    });
+}

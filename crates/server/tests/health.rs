@@ -89,3 +89,43 @@ fn a_node_that_refuses_rows_for_its_memory_says_so() {
     eventually("it has room", || cluster.metrics(0).contains("shardline_memory_limit_reached 0"));
     assert!(cluster.metrics(0).contains(r#"shardline_problem{name="memory_full"} 1"#));
 }
+
+#[test]
+fn what_clients_get_shows_and_leaves_the_node_ready() {
+    let cluster = Cluster::start_with(1, &["--partitions", "4", "--", "--max-connections", "40"]);
+    let mut client = cluster.connect(0);
+    ask(&mut client, "CREATE TABLE t (n int CHECK (n > 0))");
+    let shows = |name: &str, words: &str| {
+        cluster.metrics(0).contains(&format!("shardline_problem{{name=\"{name}\"}} 1"))
+            && cluster.run(&["status"]).contains(words)
+            && view(&cluster, 0)["findings"].to_string().contains(words)
+    };
+    for _ in 0..3 {
+        assert_eq!(ask(&mut client, "INSERT INTO t VALUES (0)"), "23514");
+    }
+    assert!(cluster.metrics(0).contains(r#"shardline_problem{name="transactions_failing"} 0"#));
+
+    let config = format!("host=127.0.0.1 port={} user=shardline", cluster.sql_port(0));
+    let log_in = || postgres::Client::connect(&config, postgres::NoTls).ok();
+    let mut crowd = Vec::from_iter(std::iter::from_fn(log_in));
+    eventually("logins are refused", || {
+        log_in().is_none() && shows("connections_full", "too many")
+    });
+    eventually("they are slow", || {
+        std::thread::scope(|scope| {
+            for client in &mut crowd {
+                scope.spawn(|| ask(client, "SELECT pg_sleep(1.3)"));
+            }
+        });
+        shows("transactions_slow", "take more than a second")
+    });
+    eventually("they fail", || {
+        (0..100).for_each(|_| drop(ask(&mut client, "INSERT INTO t VALUES (0)")));
+        shows("transactions_failing", "% on node-0, most often with 23514, check_violation")
+    });
+    assert!(is_ready(&cluster, 0));
+    eventually("commits outweigh them", || {
+        (0..500).for_each(|_| drop(ask(&mut client, "SELECT 1")));
+        !shows("transactions_failing", "") && !shows("transactions_slow", "")
+    });
+}

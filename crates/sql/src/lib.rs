@@ -77,4 +77,4 @@ use shardline_planner::{access, bind, cache, catalog, plan, plpgsql, settings};
 pub use shardline_value::Column;
 use shardline_value::{bail, error, refuse};
 pub use size_limit::measure_databases_for_ever;
-pub use statistics::{Effort, Histogram, StatementTotals, Stoppage};
+pub use statistics::{Effort, Histogram, StatementRates, StatementTotals, Stoppage};

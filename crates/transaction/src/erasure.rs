@@ -138,6 +138,11 @@ impl Client {
         self.0.state().replication.planned_restart().is_some()
     }
 
+    /// The members that have announced one, and have yet to come back.
+    pub fn restarting_members(&self) -> Vec<shardline_replication::NodeId> {
+        self.0.state().replication.restarting_members()
+    }
+
     /// For each partition that this shard leads.
     pub fn settle_for_erasure(&self, order: u64) -> Vec<(PartitionId, ErasureStep)> {
         let led = self.led_partitions();

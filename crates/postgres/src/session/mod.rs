@@ -402,13 +402,14 @@ impl<'a> Session<'a> {
     }
 
     /// Follows every error that the client is told.
-    pub fn fail(&mut self) {
+    pub fn fail(&mut self, code: SqlState) {
         let transaction = &mut self.transaction;
         transaction.effort = Effort::default();
         let mut metrics = self.frontend.metrics.borrow_mut();
         if transaction.status != Status::Failed {
             let ran = transaction.start.map_or(Duration::ZERO, |(it, _)| clock::instant() - it);
             metrics.failure_latency.record(ran + transaction.timing.before_start);
+            metrics.note_error(code);
         }
         if transaction.is_outcome_unknown() {
             metrics.unknown += 1;

@@ -168,6 +168,12 @@ impl Replication {
         (self.local.now < deadline).then(|| deadline - self.local.now)
     }
 
+    pub fn restarting_members(&mut self) -> Vec<NodeId> {
+        self.control(|Control { cx, .. }| {
+            cx.directory.present().filter(|&node| cx.is_restarting(node)).collect()
+        })
+    }
+
     /// A node has answered an echo request by saying that it is replaying its log.
     pub fn on_replaying(&mut self, node: NodeId) {
         self.node().common.absences.note_returning(node, self.local.now);

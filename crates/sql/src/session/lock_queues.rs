@@ -7,8 +7,10 @@ use std::time::Duration;
 use futures_util::future::join;
 use serde::Serialize;
 use shardline_transaction::Catalog;
+use shardline_transaction::replication::NodeId;
 
 use super::backend::now;
+use super::registry::Request;
 use super::{Activity, KeyKind, LockKey, Sessions, Waits};
 use crate::catalog::Oid;
 
@@ -45,9 +47,10 @@ impl Party {
 
 impl Sessions {
     /// Those in which some wait has lasted so long. The one with the most waiters comes first.
-    pub async fn lock_queues(&self, least: Duration) -> Vec<LockQueue> {
+    pub async fn lock_queues(&self, nodes: &[NodeId], least: Duration) -> Vec<LockQueue> {
+        let lockers = self.gather::<Activity>(nodes.into(), &Request::ListLockers);
         let (rows, (lockers, _)) =
-            join(self.survey_waits(MOST_WAITS_FOR_ROWS), self.list_lockers()).await;
+            join(self.survey_waits_on(nodes, MOST_WAITS_FOR_ROWS), lockers).await;
         let lockers = Vec::from_iter(lockers.into_iter().map(|(_, session)| session));
         let catalog = self.client.catalog();
         let mut all = self.queues_for_rows(&catalog, &rows, least);

@@ -291,7 +291,7 @@ impl Sessions {
         self.gather(self.nodes_for(None), request).await
     }
 
-    async fn gather<T: DeserializeOwned>(
+    pub(super) async fn gather<T: DeserializeOwned>(
         &self,
         nodes: Vec<NodeId>,
         request: &Request,

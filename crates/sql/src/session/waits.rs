@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_transaction::Blocked;
+use shardline_transaction::replication::NodeId;
 
 use super::registry::Request;
 use super::{Activity, Sessions};
@@ -44,7 +45,11 @@ impl Waits {
 impl Sessions {
     /// So many of the longest waits for rows.
     pub async fn survey_waits(&self, most: usize) -> Waits {
-        let (found, silent) = self.gather_all::<Blocked>(&Request::Waits(most)).await;
+        self.survey_waits_on(&self.nodes_for(None), most).await
+    }
+
+    pub(super) async fn survey_waits_on(&self, nodes: &[NodeId], most: usize) -> Waits {
+        let (found, silent) = self.gather::<Blocked>(nodes.into(), &Request::Waits(most)).await;
         let mut all = Vec::from_iter(found.into_iter().map(|(_, wait)| wait));
         keep_longest(&mut all, most);
         if all.is_empty() {
@@ -53,10 +58,10 @@ impl Sessions {
         let parties = all.iter().flat_map(|Blocked { wait, blockers, .. }| {
             blockers.iter().map(|it| it.attempt.clone()).chain([wait.attempt.clone()])
         });
-        let (pids, _) = self.gather_all(&Request::Identify(parties.collect())).await;
+        let (pids, _) = self.gather(nodes.into(), &Request::Identify(parties.collect())).await;
         let pids: BTreeMap<String, u32> = pids.into_iter().map(|(_, pair)| pair).collect();
         let describe = Request::Describe(pids.values().copied().collect());
-        let (sessions, _) = self.gather_all::<Activity>(&describe).await;
+        let (sessions, _) = self.gather::<Activity>(nodes.into(), &describe).await;
         Waits {
             all,
             silent,

@@ -26,6 +26,10 @@ const MOST_TALLIES: usize = 1000;
 /// A function's statement is timed in its first so many calls, and then in one of so many.
 const ALWAYS_TIMED: u64 = 100;
 const CALLS_PER_SAMPLE: u64 = 31;
+/// A call's part in the recent rates fades by a factor of e in this long.
+const MEMORY: Duration = Duration::from_secs(30);
+/// What is left of one call when its statement is no longer recent.
+const FAINTEST: f64 = 0.0001;
 
 /// Since cluster version 4.
 #[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
@@ -41,6 +45,8 @@ pub struct StatementKey {
 pub struct Statistics {
     tallies: RefCell<Vec<Rc<Tally>>>,
     places: RefCell<FxHashMap<StatementKey, u32>>,
+    /// The shard's uptime at the last `fade`, and the seconds that the recent counts are of.
+    faded: Cell<(Duration, f64)>,
 }
 
 pub struct Tally {
@@ -51,7 +57,20 @@ pub struct Tally {
     rows: Cell<u64>,
     pub(crate) account: Account,
     times: RefCell<Histogram>,
+    /// Its calls, errors and seconds as of the last `fade`: in all, and with the older counting for less.
+    faded: Cell<([f64; 3], [f64; 3])>,
     pub text: String,
+}
+
+/// What a client's statement has lately had each second.
+pub struct StatementRates {
+    pub id: u64,
+    pub text: String,
+    pub calls: f64,
+    pub errors: f64,
+    pub seconds: f64,
+    /// Of all its calls, however old.
+    pub longest: Duration,
 }
 
 /// The sums of some tallies. Since cluster version 4.
@@ -135,7 +154,7 @@ impl Statistics {
             *places = tallies.iter().map(|it| it.key).zip(0..).collect();
         }
         let place = *places.entry(key).or_insert_with(|| {
-            let (calls, errors, rows, account, times) = Default::default();
+            let (calls, errors, rows, account, times, faded) = Default::default();
             tallies.push(Rc::new(Tally {
                 key,
                 calls,
@@ -143,6 +162,7 @@ impl Statistics {
                 rows,
                 account,
                 times,
+                faded,
                 text: text.unwrap_or_default(),
             }));
             tallies.len() as u32 - 1
@@ -213,13 +233,43 @@ impl Statistics {
         self.tallies.borrow().iter().map(|it| it.totals()).collect()
     }
 
-    /// Those of the clients' statements that have taken the most time.
-    pub fn costliest(&self, most: usize) -> Vec<StatementTotals> {
-        let tallies = self.tallies.borrow();
-        let mut own =
-            Vec::from_iter(tallies.iter().filter(|it| it.key.is_top_level && it.calls.get() > 0));
-        own.sort_by_key(|it| std::cmp::Reverse(it.times.borrow().sum()));
-        own.iter().take(most).map(|it| it.totals()).collect()
+    /// Adds the calls since the last time to the recent counts. It must be called every few seconds.
+    pub fn fade(&self, uptime: Duration) {
+        let (last, span) = self.faded.get();
+        let passed = uptime.saturating_sub(last).as_secs_f64();
+        let kept = (-passed / MEMORY.as_secs_f64()).exp();
+        self.faded.set((uptime, span * kept + passed));
+        for tally in self.tallies.borrow().iter().filter(|it| it.key.is_top_level) {
+            let seconds = tally.times.borrow().sum().as_secs_f64();
+            let all = [tally.calls.get() as f64, tally.errors.get() as f64, seconds];
+            let (before, recent) = tally.faded.get();
+            tally
+                .faded
+                .set((all, std::array::from_fn(|it| recent[it] * kept + all[it] - before[it])));
+        }
+    }
+
+    /// Those of the clients' statements that have lately taken the most time.
+    pub fn costliest(&self, most: usize, uptime: Duration) -> Vec<StatementRates> {
+        self.fade(uptime);
+        let (tallies, span) = (self.tallies.borrow(), self.faded.get().1.max(0.001));
+        let mut recent = Vec::from_iter(tallies.iter().map(|it| (it, it.faded.get().1)));
+        recent.retain(|(_, [calls, ..])| *calls > FAINTEST);
+        recent.sort_by(|(_, [.., one]), (_, [.., other])| other.total_cmp(one));
+        let rates = recent.into_iter().take(most).map(|(tally, counts)| {
+            let (times, [calls, errors, seconds]) =
+                (tally.times.borrow(), counts.map(|it| it / span));
+            let longest = times.quantile(1.0).min(times.sum());
+            StatementRates {
+                id: tally.key.id,
+                text: tally.text.clone(),
+                calls,
+                errors,
+                seconds,
+                longest,
+            }
+        });
+        rates.collect()
     }
 
     pub(crate) fn reset(&self) {
@@ -318,7 +368,20 @@ mod tests {
                 .record(Duration::from_millis(2), None);
         }
         assert!(statistics.totals().len() <= MOST_TALLIES);
-        let first = &statistics.costliest(1)[0];
-        assert_eq!((first.text.as_str(), first.calls), ("SELECT pay($1)", 3 * MOST_TALLIES as u64));
+        let first = &statistics.costliest(1, Duration::from_secs(1))[0];
+        assert_eq!(
+            (first.text.as_str(), first.calls),
+            ("SELECT pay($1)", 3.0 * MOST_TALLIES as f64)
+        );
+    }
+
+    #[test]
+    fn a_new_statement_comes_before_one_that_was_costlier_long_ago() {
+        let (statistics, who) = (Statistics::default(), (Oid(10), Oid(1)));
+        for (text, seconds, uptime) in [("SELECT old", 20, 30), ("SELECT new", 1, 200)] {
+            let tally = statistics.tally(&Bookmark::default(), text, who, true);
+            tally.record(Duration::from_secs(seconds), Some(1));
+            assert_eq!(statistics.costliest(1, Duration::from_secs(uptime))[0].text, text);
+        }
     }
 }

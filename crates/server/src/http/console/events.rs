@@ -2,6 +2,7 @@
 //! they share a sentence, and a dead machine makes two lines however much it held.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::Serialize;
 use shardline_replication::{NodeId, PartitionId};
@@ -24,12 +25,27 @@ enum Kind {
     Up,
     Failover,
     Move,
+    Gap,
+}
+
+impl Event {
+    pub fn gap(at: u64) -> Event {
+        let text =
+            "The console was closed. Of that time it lists only the last five minutes' restarts";
+        Event { at, kind: Kind::Gap, text: text.into() }
+    }
+
+    pub fn is_gap(&self) -> bool {
+        self.kind == Kind::Gap
+    }
 }
 
 struct Seen {
     name: String,
     state: &'static str,
     failovers: u64,
+    /// None if it is down.
+    incarnation: Option<u64>,
 }
 
 #[derive(Default)]
@@ -45,12 +61,18 @@ impl Changes {
         let nodes = round.nodes.iter().map(|(member, stats)| {
             let (name, state) = (member.profile.name.clone(), state_of(member, stats.as_ref()));
             let failovers = stats.as_ref().map_or(0, |stats| stats.failovers);
-            (member.profile.id(), Seen { name, state, failovers })
+            let incarnation = stats.as_ref().map(|stats| stats.incarnation);
+            (member.profile.id(), Seen { name, state, failovers, incarnation })
         });
         let before = std::mem::replace(&mut self.nodes, nodes.collect());
         let mut news = BTreeMap::<_, BTreeSet<_>>::new();
         for (id, now) in self.nodes.iter().filter(|_| !before.is_empty()) {
+            let incarnations =
+                before.get(id).and_then(|then| then.incarnation).zip(now.incarnation);
             let change = match (before.get(id).map(|then| then.state), now.state) {
+                _ if incarnations.is_some_and(|(then, now)| then != now) => {
+                    (Kind::Down, "restarted")
+                }
                 (Some(then), now) if then == now => continue,
                 (None, _) => (Kind::Up, "joined"),
                 (_, "down") => (Kind::Down, "stopped answering"),
@@ -103,31 +125,55 @@ impl Changes {
             .map(|(kind, text)| Event { at: round.at, kind, text })
             .collect()
     }
-}
 
-/// What the nodes' pasts show of deaths and restarts, the oldest first.
-pub fn recall(pasts: &Pasts, is_down: impl Fn(&str) -> bool, now: u64) -> Vec<Event> {
-    let mut news = BTreeMap::<_, BTreeSet<_>>::new();
-    for (name, past) in pasts {
-        let mut add = |at: u64, kind, did| {
-            news.entry((at.min(now), kind, did)).or_default().insert(name.as_str());
-        };
-        for ((then, earlier), (later_at, later)) in past.iter().zip(past.iter().skip(1)) {
-            if earlier.incarnation != later.incarnation {
-                add(then + STEP_MS / 2, Kind::Down, "stopped answering");
-                add(*later_at, Kind::Up, "came back");
+    pub fn down(&self) -> BTreeSet<String> {
+        self.nodes.values().filter(|it| it.state == "down").map(|it| it.name.clone()).collect()
+    }
+
+    /// The deaths and restarts of a time that ends with the last round, the oldest first. What the pasts
+    /// do not show is dated by that round, so the last word on each node is true.
+    pub fn recall(
+        &self,
+        pasts: &Pasts,
+        were_down: &BTreeSet<String>,
+        time: Range<u64>,
+    ) -> Vec<Event> {
+        let mut news = BTreeMap::<_, BTreeSet<_>>::new();
+        for Seen { name, incarnation, .. } in self.nodes.values() {
+            let past = pasts.get(name).into_iter().flatten();
+            // Its past may have nothing yet of its present incarnation.
+            let steps = past.map(|(&at, it)| (at, Some(it.incarnation)));
+            let steps = Vec::from_iter(steps.chain([(time.end, *incarnation)]));
+            let mut is_said_down = were_down.contains(name);
+            let mut add = |at: u64, kind, did| {
+                news.entry((at.min(time.end), kind, did)).or_default().insert(name.as_str());
+            };
+            for (&(then, earlier), &(at, later)) in steps.iter().zip(&steps[1..]) {
+                if earlier == later {
+                    continue;
+                }
+                if !is_said_down && then + STEP_MS / 2 > time.start {
+                    add(at.min(then + STEP_MS / 2), Kind::Down, "stopped answering");
+                    is_said_down = true;
+                }
+                if is_said_down && later.is_some() && at > time.start {
+                    add(at, Kind::Up, "came back");
+                    is_said_down = false;
+                }
+            }
+            match (is_said_down, incarnation) {
+                (true, Some(_)) => add(time.end, Kind::Up, "had come back"),
+                (false, None) => add(time.end, Kind::Down, "had stopped answering"),
+                _ => {}
             }
         }
-        if let Some((last, _)) = past.last_key_value().filter(|_| is_down(name)) {
-            add(last + STEP_MS / 2, Kind::Down, "stopped answering");
-        }
+        let events = news.into_iter().map(|((at, kind, did), names)| Event {
+            at,
+            kind,
+            text: format!("{} {did}", list(&names)),
+        });
+        events.collect()
     }
-    let events = news.into_iter().map(|((at, kind, did), names)| Event {
-        at,
-        kind,
-        text: format!("{} {did}", list(&names)),
-    });
-    events.collect()
 }
 
 fn list(nodes: &BTreeSet<&str>) -> String {

@@ -1,7 +1,7 @@
 //! What the console's banner says: the nodes' own problems, and those that only a whole round shows.
 
 use super::view::View;
-use crate::health::{Problem, Severity};
+use crate::health::{LOCK_HELD_LONG, Problem, Severity};
 use crate::text::{count, names};
 
 /// A wait that is worth a mention, though not yet an alert.
@@ -18,8 +18,16 @@ pub fn of(view: &View) -> Vec<Problem> {
         add("not_serving", Severity::Page, text, "`shardline cluster status` says what they need.");
     }
     let down = view.nodes.iter().filter(|it| it.state == "down");
+    let is_planned = down.clone().all(|it| it.is_restarting);
     let down = Vec::from_iter(down.map(|it| it.name.as_str()));
-    if !down.is_empty() {
+    if !down.is_empty() && is_planned {
+        add(
+            "planned_restart",
+            Severity::Notice,
+            format!("A planned restart of {}", names(&down)),
+            "",
+        );
+    } else if !down.is_empty() {
         let lacking = match view.serving - view.replicated {
             0 => String::new(),
             lacking => format!(", leaving {} without a whole replica", count(lacking, "partition")),
@@ -37,9 +45,12 @@ pub fn of(view: &View) -> Vec<Problem> {
     }
     if view.moves_left > 0 {
         let text = format!("{} left to move", count(view.moves_left as usize, "partition"));
-        add("moving", Severity::Notice, text, "");
+        let advice = "That includes whole ones, which only await a new arbiter or a better place.";
+        add("moving", Severity::Notice, text, advice);
     }
     found.extend(view.node_problems.iter().cloned());
-    found.sort_by_key(|it| it.severity);
+    // A dead node must not hide behind one row's wait.
+    let follows_death = |it: &Problem| it.name == LOCK_HELD_LONG && !is_planned;
+    found.sort_by_key(|it| if follows_death(it) { Severity::Ticket } else { it.severity });
     found
 }

@@ -24,7 +24,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use parking_lot::Mutex;
-use shardline_replication::{Member, Status};
+use shardline_replication::{Member, NodeId, Status};
 use shardline_sql::LockQueue;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -45,7 +45,7 @@ const NODE_STATSS_A_SECOND: u64 = 250;
 /// Any shorter is the usual wait for another's commit.
 const LONG_WAIT: Duration = Duration::from_millis(250);
 const QUEUES_SHOWN: usize = 50;
-/// A survey of the locks waits seconds for a node that is down, and the page must not.
+/// A survey of the locks waits seconds for a node that has just died, and the page must not.
 const SURVEY_WAIT: Duration = Duration::from_millis(300);
 /// After so long unwatched, the last survey is not shown.
 const QUEUES_LAST: Duration = Duration::from_secs(5);
@@ -144,6 +144,8 @@ impl Console {
         let all_stats: Vec<Option<NodeStats>> =
             for_all(&members, |m| api.get(&m.profile.http_address, NODE_STATS).ok());
         let refresh_ms = 1000 * (members.len() as u64).div_ceil(NODE_STATSS_A_SECOND).max(1);
+        let answering = members.iter().zip(&all_stats).filter(|(_, stats)| stats.is_some());
+        let answering = Vec::from_iter(answering.map(|(member, _)| member.profile.id()));
         let is_held_up = all_stats
             .iter()
             .flatten()
@@ -164,7 +166,7 @@ impl Console {
             self.queues = Default::default();
         }
         if is_held_up {
-            let queues = self.survey_locks(node);
+            let queues = self.survey_locks(node, answering);
             view.more_queues = queues.len().saturating_sub(QUEUES_SHOWN);
             view.queues = queues.iter().take(QUEUES_SHOWN).cloned().collect();
         }
@@ -175,9 +177,11 @@ impl Console {
         json
     }
 
-    fn survey_locks(&mut self, node: &Handle) -> &[LockQueue] {
+    fn survey_locks(&mut self, node: &Handle, nodes: Vec<NodeId>) -> &[LockQueue] {
         let ((queues, under_way), node) = (&mut self.queues, node.clone());
-        let survey = async |shard: Rc<Shard>| shard.frontend.sessions.lock_queues(LONG_WAIT).await;
+        let survey = async move |shard: Rc<Shard>| {
+            shard.frontend.sessions.lock_queues(&nodes, LONG_WAIT).await
+        };
         let task = under_way
             .get_or_insert_with(|| tokio::spawn(async move { node.inquire(survey).await }));
         if let Ok(ended) = tokio::runtime::Handle::current().block_on(timeout(SURVEY_WAIT, task)) {

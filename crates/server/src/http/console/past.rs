@@ -45,7 +45,7 @@ pub async fn keep(node: Handle, kept: Arc<Mutex<Kept>>, caller: Arc<Caller>) {
         let now = unix_millis();
         let next = (now + 1).next_multiple_of(STEP_MS);
         tokio::time::sleep(Duration::from_millis(next - now)).await;
-        let counts = node.gather(NodeStats::counts, NodeStats::merge).await;
+        let counts = node.gather(NodeStats::step, NodeStats::merge).await;
         {
             let Kept { own, wards } = &mut *kept.lock();
             for past in wards.values_mut().chain([&mut *own]) {

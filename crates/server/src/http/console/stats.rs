@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardline_replication::{CopyStatus, Resilience};
+use shardline_replication::{CopyStatus, NodeId, Resilience};
 use shardline_sql::{Histogram, Running};
 
 use super::{LONG_WAIT, statements};
@@ -36,7 +36,7 @@ pub struct NodeStats {
     #[serde(default)]
     pub longest_lock_wait: Duration,
     #[serde(default)]
-    pub statements: statements::Counts,
+    pub statement_rates: statements::Rates,
     #[serde(default)]
     pub running: Vec<Running>,
     /// Whether a session has long waited for a lock that is on no row.
@@ -45,6 +45,9 @@ pub struct NodeStats {
     pub moves_wanted: Option<u32>,
     #[serde(default)]
     pub health: Health,
+    /// The members that it knows to be in a planned restart.
+    #[serde(default)]
+    pub restarting: Vec<NodeId>,
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -81,13 +84,21 @@ impl NodeStats {
             copies: status.copies,
             resilience: node.resilience(),
             longest_lock_wait: node.client().longest_lock_wait(),
-            statements: statements::counts_of(shard),
+            statement_rates: statements::rates_of(shard),
+            restarting: node.client().restarting_members(),
             ..NodeStats::counts(shard)
         }
     }
 
+    /// Ages a shard's recent figures, which its health goes by too, and returns its counts.
+    pub fn step(shard: &Shard) -> NodeStats {
+        shard.frontend.metrics.borrow_mut().begin_period();
+        shard.engine.statistics().fade(shard.driver.uptime());
+        NodeStats::counts(shard)
+    }
+
     /// Only what the plots need.
-    pub fn counts(shard: &Shard) -> NodeStats {
+    fn counts(shard: &Shard) -> NodeStats {
         let (sql, mut current) = (shard.frontend.metrics.borrow(), Histogram::default());
         shard.frontend.sessions.current_waits().into_iter().for_each(|it| current.record(it));
         NodeStats {
@@ -114,7 +125,7 @@ impl NodeStats {
         self.running.sort_by_key(|it| Reverse(it.millis));
         self.running.truncate(RUNNING_SHOWN);
         self.longest_lock_wait = self.longest_lock_wait.max(other.longest_lock_wait);
-        self.statements = statements::add(self.statements, other.statements);
+        self.statement_rates = statements::add(self.statement_rates, other.statement_rates);
         self.copies.extend(other.copies);
         self.copies.sort_by_key(|copy| copy.partition);
         self.hot_rows.extend(other.hot_rows);

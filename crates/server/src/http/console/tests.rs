@@ -3,8 +3,10 @@ use shardline_replication::{
     Profile,
 };
 
+use super::past::Pasts;
 use super::stats::NodeStats;
 use super::view::{Round, View, Watch};
+use crate::health::{LOCK_HELD_LONG, Problem, Severity};
 
 /// A cluster of three nodes and one partition. Each node has committed 100 a second.
 fn round(second: u64, epoch: u64, [primary, backup]: [&str; 2], down: &str) -> Round {
@@ -122,4 +124,48 @@ fn a_time_that_nobody_watched_is_left_to_the_nodes_own_pasts() {
     watch.see(round(1, 1, ["a", "b"], ""));
     assert_eq!(watch.see(round(2, 1, ["a", "b"], "")).history.len(), 1);
     assert!(watch.see(round(22, 1, ["a", "b"], "")).history.is_empty());
+}
+
+/// As the console does for a page that has just been opened.
+fn open(watch: &mut Watch, round: Round, pasts: &Pasts) -> View {
+    let mut view = watch.see(round);
+    watch.recall(pasts, &mut view);
+    view
+}
+
+#[test]
+fn a_later_visit_marks_the_gap_and_says_who_is_back() {
+    let mut watch = Watch::default();
+    watch.see(round(1, 1, ["a", "b"], ""));
+    watch.see(round(2, 1, ["a", "b"], "c"));
+    let view = open(&mut watch, round(1000, 1, ["a", "b"], "b"), &Pasts::new());
+    let story = story(&view);
+    assert!(story[1].starts_with("The console was closed"), "{story:?}");
+    assert_eq!(story[2..], ["b had stopped answering", "c had come back"]);
+}
+
+#[test]
+fn a_restart_is_listed_however_recent_or_quick() {
+    let mut watch = Watch::default();
+    let former = NodeStats { incarnation: 7, ..NodeStats::default() };
+    let pasts = Pasts::from([("c".into(), [(95_000, former.clone())].into())]);
+    open(&mut watch, round(99, 1, ["a", "b"], ""), &pasts);
+    let mut next = round(100, 1, ["a", "b"], "");
+    next.nodes[2].1 = Some(former);
+    assert_eq!(story(&watch.see(next)), ["c stopped answering", "c came back", "c restarted"]);
+}
+
+#[test]
+fn a_dead_node_leads_a_lock_wait_and_a_planned_restart_is_only_a_notice() {
+    let findings = |restarting: &str| {
+        let mut round = round(1, 1, ["a", "b"], "c");
+        let stats = round.nodes[0].1.as_mut().unwrap();
+        let (name, text, advice) = (LOCK_HELD_LONG.into(), String::new(), String::new());
+        stats.health.problems.push(Problem { name, severity: Severity::Page, text, advice });
+        stats.restarting.push(NodeId::named(restarting));
+        let all = super::findings::of(&Watch::default().see(round));
+        Vec::from_iter(all.into_iter().map(|it| it.name))
+    };
+    assert_eq!(findings("b"), ["down", LOCK_HELD_LONG]);
+    assert_eq!(findings("c"), [LOCK_HELD_LONG, "planned_restart"]);
 }

@@ -9,7 +9,7 @@ use shardline_sql::{LockQueue, Running};
 
 use super::events::{self, Event};
 use super::past::{KEPT_MS, Pasts, STEP_MS};
-use super::statements::{Recent, Statement};
+use super::statements::{self, Rates, Statement};
 use super::stats::{HOT_ROWS_SHOWN, HotRow, NodeStats, RUNNING_SHOWN};
 use crate::health::{self, Problem, Vitals};
 
@@ -93,6 +93,8 @@ pub struct Node {
     machine: String,
     zone: Option<String>,
     pub state: &'static str,
+    #[serde(skip)]
+    pub is_restarting: bool,
     commits: f32,
     bytes: u64,
     vitals: Option<Vitals>,
@@ -132,7 +134,8 @@ pub struct Watch {
     unled: BTreeMap<PartitionId, u64>,
     unreplicated: BTreeMap<PartitionId, u64>,
     changes: events::Changes,
-    statements: Recent,
+    /// When the last visit ended, and the nodes that were down then.
+    last_visit: Option<(u64, BTreeSet<String>)>,
     history: VecDeque<Sample>,
     events: VecDeque<Event>,
 }
@@ -141,13 +144,10 @@ impl Watch {
     pub fn see(&mut self, mut round: Round) -> View {
         // The nodes' own pasts say more of such a gap than the difference between two rounds would.
         if round.at.abs_diff(self.last_at) > STEP_MS + 2 * round.refresh_ms {
-            *self = Watch { events: std::mem::take(&mut self.events), ..Watch::default() };
+            let last_visit = (self.last_at > 0).then(|| (self.last_at, self.changes.down()));
+            *self =
+                Watch { events: std::mem::take(&mut self.events), last_visit, ..Watch::default() };
         }
-        self.statements.begin_round(if self.all_stats.is_empty() {
-            0
-        } else {
-            round.at.saturating_sub(self.last_at)
-        });
         self.last_at = round.at;
         // Shorter names first, which puts node-9 before node-10.
         round
@@ -219,8 +219,13 @@ impl Watch {
             Some((member.profile.name.as_str(), &stats.as_ref()?.health))
         });
         let (node_problems, moves_left) = (health::summarize(healths), round.moves_left());
+        let mut rates = Rates::new();
         for (member, stats) in round.nodes {
             if let Some(mut stats) = stats {
+                rates = statements::add(rates, std::mem::take(&mut stats.statement_rates));
+                for place in stats.restarting.iter().filter_map(|it| places.get(it)) {
+                    nodes[*place].is_restarting = true;
+                }
                 hot_rows.append(&mut stats.hot_rows);
                 running.append(&mut stats.running);
                 resilience = resilience.or(stats.resilience.take());
@@ -255,7 +260,7 @@ impl Watch {
             history: self.history.clone(),
             hot_rows,
             queues: Vec::new(),
-            statements: self.statements.costliest(),
+            statements: statements::costliest(rates),
             events: self.events.clone(),
         }
     }
@@ -266,9 +271,6 @@ impl Watch {
             .nodes
             .iter()
             .map(|(member, stats)| self.all_stats.get(&member.profile.id()).zip(stats.as_ref()));
-        for (then, now) in pairs.clone().flatten() {
-            self.statements.see(&then.statements, &now.statements);
-        }
         let (sample, commits) = Sample::between(round.at, pairs);
         self.history.extend((!self.all_stats.is_empty()).then_some(sample));
         self.history.retain(|it| it.at + KEPT_MS > round.at);
@@ -284,11 +286,13 @@ impl Watch {
         self.history = steps.filter(|it| it.at <= self.last_at).collect();
         // An earlier visit may have seen the same, at its exact time.
         let known_until = self.events.front().map_or(0, |it| it.at + STEP_MS);
-        let recalled = events::recall(pasts, |name| view.is_down(name), self.last_at);
-        recalled
-            .into_iter()
-            .filter(|it| it.at > known_until)
-            .for_each(|it| self.events.push_front(it));
+        let (left_at, were_down) = self.last_visit.take().unzip();
+        if let Some(at) = left_at.filter(|_| self.events.front().is_some_and(|it| !it.is_gap())) {
+            self.events.push_front(Event::gap(at));
+        }
+        let recalled =
+            self.changes.recall(pasts, &were_down.unwrap_or_default(), known_until..self.last_at);
+        recalled.into_iter().for_each(|it| self.events.push_front(it));
         self.events.truncate(EVENTS_KEPT);
         (view.history, view.events) = (self.history.clone(), self.events.clone());
     }
@@ -346,6 +350,7 @@ impl Node {
             machine: member.profile.machine.clone(),
             zone: member.profile.zone.clone(),
             state: state_of(member, stats.as_ref()),
+            is_restarting: false,
             commits,
             bytes: copies.clone().map(|copy| copy.bytes).sum(),
             vitals: stats.as_ref().map(|it| it.health.vitals.clone()),

@@ -6,6 +6,9 @@ export const colour = (name) => style.getPropertyValue(`--${name}`);
 export const font = (size, weight = 400) => `${weight} ${size}px ${style.fontFamily}`;
 export const whole = (number) => Math.round(number).toLocaleString("en");
 export const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+const threeDigits = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 }).format;
+/** For a number that has a unit, or stands in a column. */
+export const plain = (number) => (number > 0 && number < 0.01 ? "<0.01" : threeDigits(number));
 export const clock = (millis) => new Date(millis).toLocaleTimeString("en-GB");
 
 export function size(bytes) {

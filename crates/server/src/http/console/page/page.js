@@ -1,11 +1,11 @@
 // Asks this node for its view of the cluster, again and again, and draws it.
 // Names and keys come from users, so they reach the page only as text.
 
-import { brief, clock, size, whole } from "./canvas.js";
+import { clock, plain, size, whole } from "./canvas.js";
 import { drawMap } from "./map.js";
 import { drawPlot } from "./plot.js";
 
-const EVENT_TONES = { down: "bad", failover: "warm", move: "cool", up: "calm" };
+const EVENT_TONES = { down: "bad", failover: "warm", move: "cool", up: "calm", gap: "cool" };
 const SEVERITY_TONES = { page: "bad", ticket: "warm", notice: "cool" };
 const unbroken = (text) => text.replaceAll("-", "-\u2060");
 const byId = (id) => document.getElementById(id);
@@ -14,6 +14,12 @@ function element(tag, content, className = "") {
   const made = Object.assign(document.createElement(tag), { className });
   made.append(...[content].flat());
   return made;
+}
+
+/** Leaves the rows alone while some of their text is selected, so that it can be copied. */
+function fill(id, rows) {
+  const selection = getSelection();
+  if (selection.isCollapsed || !byId(id).contains(selection.anchorNode)) byId(id).replaceChildren(...rows);
 }
 
 function figure(id, value, unit = "", tone = "") {
@@ -26,11 +32,12 @@ function health(text, tone) {
 }
 
 function drawFindings(findings) {
-  const headline = findings.find(({ severity, name }) => severity !== "notice" || ["moving", "no_cluster"].includes(name));
-  if (headline) health(headline.text, SEVERITY_TONES[headline.severity]);
+  const headline = findings.find(({ severity, name }) => severity !== "notice" || ["moving", "no_cluster", "planned_restart"].includes(name));
+  const gravest = findings.find(({ severity }) => severity === "page") ?? headline;
+  if (headline) health(headline.text, SEVERITY_TONES[gravest.severity]);
   else health("All partitions are serving, with two copies each", "calm");
   byId("findings").hidden = !findings.length;
-  byId("findings").replaceChildren(...findings.map(({ severity, text, advice }) =>
+  fill("findings", findings.map(({ severity, text, advice }) =>
     element("li", [element("i", "", SEVERITY_TONES[severity]), `${text}. `, element("small", advice.replaceAll("`", ""))])));
 }
 
@@ -44,8 +51,9 @@ function drawLimits({ nodes, findings }) {
   figure("memory", memory ? `${whole(100 * memory[0])}%` : "–", memory?.[1], tone("memory_full"));
   const disk = worst((it) => -(it.disk_free_bytes ?? NaN));
   figure("disk", disk ? size(-disk[0]).join(" ") : "–", disk?.[1], tone("disk_full"));
+  const lacksArchive = findings.some(({ name }) => name === "no_archive");
   const lag = worst((it) => it.archive_lag_seconds);
-  figure("archive", lag ? lag[0].toFixed(1) : "none", lag ? "s" : "", tone("archive_behind", "archive_failing", "archive_stale"));
+  figure("archive", lag ? lag[0].toFixed(1) : "–", lag ? "s" : lacksArchive ? "no archive" : "", tone("archive_behind", "archive_failing", "archive_stale"));
 }
 
 function survived(resilience) {
@@ -68,11 +76,11 @@ function drawQueues({ queues, more_queues }) {
   const all = queues.length + more_queues;
   byId("queue-count").textContent = `(${more_queues ? `${queues.length} of ` : ""}${whole(all)} lock${all === 1 ? "" : "s"})`;
   byId("queues-panel").hidden = !queues.length;
-  byId("queues").replaceChildren(...queues.map(({ table, key, waiters, longest_ms, holder, waiter }) =>
+  fill("queues", queues.map(({ table, key, waiters, longest_ms, holder, waiter }) =>
     element("tr", [
       element("td", [element("b", table), ` ${key}`]),
       number(whole(waiters)),
-      number(`${brief(longest_ms / 1000)} s`),
+      number(`${plain(longest_ms / 1000)} s`),
       party(holder),
       party(waiter),
     ])));
@@ -82,8 +90,8 @@ const code = (text) => Object.assign(element("td", element("code", text)), { tit
 
 function drawRunning(running) {
   byId("running-panel").hidden = !running.length;
-  byId("running").replaceChildren(...running.map(({ statement, application, state, pid, millis }) =>
-    element("tr", [code(statement), element("td", application), element("td", state), number(`${pid}`), number(`${brief(millis / 1000)} s`)])));
+  fill("running", running.map(({ statement, application, state, pid, millis }) =>
+    element("tr", [code(statement), element("td", application), element("td", state), number(`${pid}`), number(`${plain(millis / 1000)} s`)])));
 }
 
 function drawStatements(statements) {
@@ -93,10 +101,10 @@ function drawStatements(statements) {
     element("tr", [
       code(text),
       number(`${whole(100 * share)}%`),
-      ...[calls_a_second, mean_ms, longest_ms, errors_a_second].map((value) => number(brief(value))),
+      ...[calls_a_second, mean_ms, longest_ms, errors_a_second].map((value) => number(plain(value))),
     ]));
-  const none = element("tr", element("td", element("small", "None has ended since the console was opened.")));
-  byId("statements").replaceChildren(...(rows.length ? rows : [none]));
+  const none = element("tr", element("td", element("small", "None has ended in the last few minutes.")));
+  fill("statements", rows.length ? rows : [none]);
 }
 
 function draw(view) {
@@ -107,7 +115,7 @@ function draw(view) {
 
   const last = view.history.at(-1);
   figure("commits", last ? whole(last.commits) : "–");
-  figure("p99", last?.p99_ms ? brief(last.p99_ms) : "–", "ms");
+  figure("p99", last?.p99_ms ? plain(last.p99_ms) : "–", "ms");
   figure("refusals", last ? whole(last.refusals) : "–");
   figure("nodes", whole(nodes.length - down), `of ${whole(nodes.length)}`, down ? "warm" : "");
   figure("partitions", whole(replicated), `of ${whole(all)}`, replicated < all ? "warm" : "");
@@ -138,9 +146,11 @@ let watchdog;
 const isStale = () => document.body.className === "stale";
 const redraw = () => view && !isStale() && draw(view);
 
-function markStale() {
+function markStale(isRefused) {
   document.body.className = "stale";
+  if (isRefused) return health("This node refuses the token; reload the page to log in again", "bad");
   health("This node does not answer; any other serves the same page", "bad");
+  if (view) drawMap(view.nodes.map((node) => (node.name === view.source ? { ...node, state: "down" } : node)));
 }
 
 addEventListener("resize", redraw);
@@ -157,8 +167,12 @@ for (;;) {
   try {
     const address = new URL("console/view", location.origin + location.pathname);
     const response = await fetch(address, { signal: AbortSignal.timeout(20_000) });
-    view = await response.json();
-    document.body.className = "";
+    if (response.status === 401) {
+      markStale(true);
+    } else {
+      view = await response.json();
+      document.body.className = "";
+    }
   } catch {
     markStale();
   }

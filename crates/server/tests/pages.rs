@@ -62,6 +62,19 @@ fn a_big_table_is_copied_as_of_its_snapshot() {
 }
 
 #[test]
+fn a_page_counts_the_defaults_that_its_rows_are_not_stored_with() {
+    let flags = ["--partitions", "16", "--", "--cores", "1", "--memory-limit", "256MiB"];
+    let cluster = Cluster::start_with(1, &flags);
+    let mut client = cluster.connect(0);
+    ask(&mut client, "CREATE TABLE added (id int PRIMARY KEY)");
+    assert_eq!(ask(&mut client, "INSERT INTO added SELECT generate_series(1, 12000)"), "");
+    assert_eq!(ask(&mut client, "ALTER TABLE added ADD terms text DEFAULT repeat('y', 20000)"), "");
+    let mut block = client.build_transaction().read_only(true).start().unwrap();
+    let copy = BufReader::new(block.copy_out("COPY added TO STDOUT").unwrap());
+    assert_eq!(copy.lines().map_while(Result::ok).count(), 12000);
+}
+
+#[test]
 fn a_big_table_is_fetched_by_a_portal_whatever_changes_between_its_pages() {
     let cluster = with_big_table();
     let [mut client, mut writer] = [0, 1].map(|node| cluster.connect(node));

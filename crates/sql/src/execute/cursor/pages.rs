@@ -166,8 +166,12 @@ impl Run {
             let Part { scan, rest } = &parts[parts.len() - place.spaces.len()];
             let relation = self.relation(frame, scan.table)?;
             let (mut values, mut rows) = (nulls(relation.width()), Vec::new());
-            for (key, row) in self.next_rows(place, size_of_val(&values[..])).await? {
-                bytes += key.len() + row.len() + size_of_val(&values[..]);
+            // A row that is older than a column is not stored with its default.
+            let wanted = relation.table.columns.iter().zip(&scan.wanted).filter(|it| *it.1);
+            let defaults = wanted.map(|(column, _)| column.missing.heap_size()).sum::<usize>();
+            let fixed_bytes = size_of_val(&values[..]) + defaults;
+            for (key, row) in self.next_rows(place, fixed_bytes).await? {
+                bytes += key.len() + row.len() + fixed_bytes;
                 shardline_fiber::step(row.len());
                 relation.decode(&key, &row, |column| scan.wanted[column], &mut values);
                 rows.push(Value::Array(values[..].into()));

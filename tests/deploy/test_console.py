@@ -33,7 +33,7 @@ class Console(Case):
             browser.evaluate(f"document.querySelector('button[value={order}]').click()")
             eventually(lambda first=first: browser.text("statements").strip().startswith(first))
 
-        assert "no archive" in browser.text("archive")
+        eventually(lambda: "no archive" in browser.text("archive"))
         selected = browser.evaluate("getSelection().selectAllChildren(document.querySelector('#statements td')); `${getSelection()}`")
         seen_at = browser.text("source")
         eventually(lambda: browser.text("source") != seen_at)

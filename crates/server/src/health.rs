@@ -126,7 +126,7 @@ pub const CHECKS: &[Check] = {
         check(("damaged_log_takes_room", Notice), |it| it.has_large_damaged_log,
             "A damaged log takes much of the disk", "If a rebuild waits for room, move the node's `log/set-aside-N` to another disk."),
         // A drained node may not be sent the catalog, which has the setting.
-        check(("no_archive", Notice), |it| it.is_active() && it.knows_of_no_archive(),
+        check(("no_archive", Notice), |it| it.is_active() && matches!(it.shards.archive_setting, Some((_, None))),
             "The cluster has no archive", "`shardline backup --continuous` starts one."),
     ]
 };
@@ -157,8 +157,8 @@ struct ShardFacts {
     unknown_at: Option<Instant>,
     turned_away_at: Option<Instant>,
     outcomes: Outcomes,
-    /// The latest catalog's version, and its setting.
-    archive_setting: (CatalogVersion, Option<Vec<u8>>),
+    /// The latest catalog's version, and its setting. None on a node that has just started, and has no catalog.
+    archive_setting: Option<(CatalogVersion, Option<Vec<u8>>)>,
     lost_slots: usize,
     feed_lag: Duration,
     paused_tables: usize,
@@ -195,6 +195,12 @@ impl ShardFacts {
     fn of(shard: &Shard) -> ShardFacts {
         let (sql, feed) = (shard.frontend.metrics.borrow(), shard.engine.feed_metrics().get());
         let expiry = shard.engine.sweeps().metrics();
+        let client = shard.node().client();
+        // The default version is also that of a new cluster's catalog.
+        let is_known = |version: CatalogVersion| {
+            version != CatalogVersion::default()
+                || client.settled_catalog().is_some_and(|it| it.version == version)
+        };
         ShardFacts {
             status: shard.node().status(),
             lock_wait: shard.node().client().longest_lock_wait(),
@@ -202,7 +208,7 @@ impl ShardFacts {
             unknown_at: sql.unknown_at,
             turned_away_at: sql.turned_away_at,
             outcomes: sql.outcomes(),
-            archive_setting: shard.node().client().archive_setting(),
+            archive_setting: Some(client.archive_setting()).filter(|it| is_known(it.0)),
             lost_slots: feed.lost_slots,
             feed_lag: feed.lag,
             paused_tables: expiry.paused_tables,
@@ -267,12 +273,6 @@ impl Facts {
 
     fn archive_is(&self, test: fn(&Report) -> bool) -> bool {
         self.archive.as_ref().is_some_and(test)
-    }
-
-    /// A node that has just started has no catalog yet.
-    fn knows_of_no_archive(&self) -> bool {
-        let (version, setting) = &self.shards.archive_setting;
-        *version != CatalogVersion::default() && setting.is_none()
     }
 
     fn describe_archive_error(&self) -> Option<String> {

@@ -210,3 +210,16 @@ fn a_snapshot_goes_by_the_rights_that_a_table_had_as_it_was_dropped() {
     });
     assert_eq!(answers, cases.map(|(.., expected)| expected));
 }
+
+#[test]
+fn a_policy_that_calls_nothing_fails_no_report_for_a_replaced_function() {
+    let (_cluster, mut admin, mut tenant) = super::policies::with_tenant();
+    let define =
+        |rate| format!("CREATE OR REPLACE FUNCTION rate() RETURNS int STABLE RETURN {rate}");
+    let report = "SELECT sum(balance) * rate() FROM wallets";
+    admin.batch_execute(&define(2)).unwrap();
+    tenant.batch_execute("BEGIN READ ONLY").unwrap();
+    assert_eq!(ask(&mut tenant, report), "20");
+    admin.batch_execute(&define(3)).unwrap();
+    assert_eq!(ask(&mut tenant, report), "20");
+}

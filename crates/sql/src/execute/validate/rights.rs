@@ -292,7 +292,7 @@ impl Run {
 
     /// With another's rights, a snapshot uses nothing that has been replaced, unless that is its own.
     /// A view's functions run as its user, so any call that follows the use of a view may be one.
-    /// The same holds for a policy's.
+    /// The same holds for a policy's, unless that uses nothing but its own table.
     #[cold]
     fn check_borrowing(&self, database: &Database, role: Oid, needs: &[Need]) -> Result<()> {
         let (schema, obsolete) = (&database.schema, &database.obsolete);
@@ -302,7 +302,12 @@ impl Run {
                 schema.views.get(&id).is_some_and(|it| !it.is_invoker)
                     && is_other(schema.owner_of(id))
             };
-            privilege != Privilege::Nothing && (is_lent() || schema.is_policed(id, role))
+            let policy_may_call = || {
+                let definitions = schema.policies_on(id).flat_map(|it| it.definitions());
+                schema.is_policed(id, role)
+                    && definitions.flat_map(|it| &it.dependencies).any(|it| it.oid() != id)
+            };
+            privilege != Privilege::Nothing && (is_lent() || policy_may_call())
         };
         self.view.has_used_view.update(|has| has || needs.iter().any(lends));
         let (is_acting, is_under_view) = (is_other(role), self.view.has_used_view.get());

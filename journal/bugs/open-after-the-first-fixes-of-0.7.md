@@ -21,15 +21,6 @@ The causes were read, and no fix has been tried unless an entry says so. Their o
 - **Fix:** it [looks the same as listed-6](../twins.md) from the disks, so this is a choice. Put it in promises.md and the changelog, and have `status` name the two sides.
 - [Its case](../../tests/known-issues/cases/machines/one-reverted-machine-with-two-disks-stops-the-cluster.py).
 
-## limits-4: Nodes that cannot audit can keep their partitions
-- **Promise:** audit-log.md: statements through the other nodes "fail only for a moment". It is what the fix of access-7 leaves.
-- **It takes:** two of five nodes whose audit logs fail.
-- **Seen:** 15 s later, 23 to 33 of 120 payments through a healthy node got `58030`, in 3 of 3 runs.
-- **The control,** with one such node, passed 2 of 3 runs. In the other, 24 of 120 failed. The host's load average was about 140 a minute later. Three further runs with one such node passed, so load is only the likely reason.
-- **Cause:** an unfit node is treated as a slow one. That failover is optional, and needs a healthy partner that is not crowded, and a healthy arbiter (`degraded_partner` in `crates/replication/src/replica/failover.rs`).
-- [Its case](../../tests/known-issues/cases/limits/two-nodes-that-cannot-audit-keep-their-partitions.py).
-
-
 ## Readers of large rows lose their connections
 A lead of a tester of stress, on 0.6.
 - **It takes:** 60 clients of one node of 512 MiB, which read rows of 8 MB. 46 got `08007`, "could not send the result", and were closed.

@@ -1,5 +1,6 @@
 //! The state that all of a node's replicas share, and the view of it that a holder of its lock gets.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
@@ -269,6 +270,16 @@ impl Context<'_> {
         self.rng.choice(if others.is_empty() { slow } else { others })
     }
 
+    /// The same, but never one that says that it is degraded.
+    pub fn sound_spare(&mut self, beside: &[NodeId]) -> Option<NodeId> {
+        let is_sound = |it: &Peer| self.detector.health(it.node) < Some(Health::Degraded);
+        let sound = Vec::from_iter(self.known_spares(beside, None).1.into_iter().filter(is_sound));
+        if sound.is_empty() {
+            self.seek_spare(beside);
+        }
+        self.rng.choice(sound).map(|it| it.node)
+    }
+
     /// A spare to arbitrate between two replicas. None while one at a better site may yet answer.
     pub fn spare_arbiter(&mut self, pair: &[NodeId]) -> Option<Peer> {
         // Meanwhile the partition has no witness, so the search for any does not wait for the better sites.
@@ -327,7 +338,15 @@ impl Context<'_> {
     /// Updates this node's health, on a tick that fired `late`.
     pub fn check_health(&mut self, late: Duration) {
         self.detector.echoes.on_late_tick(late, self.now);
-        let is_pinged = |node| self.detector.watched_since(node).is_some();
+        let (members, detector, now) = (self.directory.members(), &*self.detector, self.now);
+        let zone_of = |node| members.get(&node)?.profile.zone.as_ref();
+        let heard = LazyCell::new(|| {
+            BTreeSet::from_iter(detector.all_live(now).filter_map(|it| zone_of(it.node)))
+        });
+        // The loss of a zone silences half of every node's paths, and says nothing of that node.
+        let is_in_lost_zone =
+            |node| zone_of(node).is_some_and(|it| !heard.is_empty() && !heard.contains(it));
+        let is_pinged = |node| detector.watched_since(node).is_some() && !is_in_lost_zone(node);
         self.monitor.tick(late, self.log.stall(self.now), is_pinged, self.now);
         if self.monitor.wants_rtts(self.now) {
             self.watch_some(&[self.me.node], None);

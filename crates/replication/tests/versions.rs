@@ -50,8 +50,12 @@ mod reverts;
 mod room;
 #[path = "versions/shards.rs"]
 mod shards;
+#[path = "versions/slow_disks.rs"]
+mod slow_disks;
 #[path = "versions/slow_links.rs"]
 mod slow_links;
+#[path = "versions/unfit.rs"]
+mod unfit;
 #[path = "versions/unwitnessed.rs"]
 mod unwitnessed;
 #[path = "versions/waits.rs"]

@@ -3,6 +3,7 @@
 //! doubles with each relapse.
 //!
 //! A node that its hypervisor has robbed for minutes is held down too, and so loses its roles by planned moves.
+//! So is one that must refuse work, however slow the others are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -45,7 +46,7 @@ impl HoldDown {
             Some(&(period, until)) if now - until < RESET_AFTER => LONGEST_PERIOD.min(2 * period),
             _ => FIRST_PERIOD,
         };
-        if self.is_slowness_rare(cx) {
+        if health == Health::Unfit || self.is_slowness_rare(cx) {
             self.periods.insert(from, (period, now + period));
         }
     }

@@ -61,6 +61,9 @@ impl Reports {
             .is_some_and(|(at, told)| cx.now - at < FIRST_PERIOD && told != driver(cx));
         let may_say_robbed = cx.version() >= ClusterVersion::RELEASE_0_6;
         match health {
+            _ if cx.monitor.is_unfit && cx.version() >= ClusterVersion::RELEASE_0_7 => {
+                Health::Unfit
+            }
             Health::Marginal if is_forgotten => Health::Degraded,
             Health::Marginal if cx.monitor.is_long_robbed(cx.now) && may_say_robbed => {
                 Health::Robbed

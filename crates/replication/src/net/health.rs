@@ -28,6 +28,10 @@ use crate::{NodeId, Time};
 /// much.
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 const SLOW_RTT: Duration = Duration::from_millis(40);
+/// A disk that costs each commit only as much as such a network must do so for this long on end, and be so
+/// many times slower than most peers'.
+const LASTING_DISK: Duration = FAILOVER.saturating_mul(3);
+const DISK_FACTOR: u32 = 4;
 /// Or when it is kept waiting for a CPU for this much of each second, and for this long on end. A shorter
 /// spell would be over before a failover had helped, unless it takes twice as much.
 const SLOW_STEAL: Duration = Duration::from_millis(200);
@@ -75,6 +79,8 @@ pub(crate) enum Health {
     Degraded,
     /// Only in reports, in place of `Marginal`: see [`HealthMonitor::is_long_robbed`]. Since cluster version 6.
     Robbed,
+    /// Only in reports, in place of `Degraded`: see [`HealthMonitor::is_unfit`]. Since cluster version 7.
+    Unfit,
 }
 
 #[derive(Default)]
@@ -88,6 +94,8 @@ pub(crate) struct HealthMonitor {
     /// Whether it has had a part in any transaction since the latest fsync.
     has_worked: bool,
     syncs: Average,
+    /// The same with a short memory, in which stalls count for little.
+    recent_syncs: Average,
     /// When the latest fsync ended and how long it took, and the same of the slowest recent one.
     last_sync: (Time, Duration),
     worst_sync: (Time, Duration),
@@ -109,6 +117,8 @@ pub(crate) struct HealthMonitor {
     /// Whether it must refuse some work that other nodes could do, however quick it is.
     pub is_unfit: bool,
     starving_since: Option<Time>,
+    /// Since when its disk has been far behind its peers'.
+    behind_since: Option<Time>,
     /// When it was last short of CPU, and until when it takes that to be so of the whole cluster.
     starved_at: Option<Time>,
     crowded_until: Time,
@@ -125,7 +135,8 @@ struct Path {
     /// Since when it has been in use without a break.
     since: Time,
     excess: Average,
-    /// How long the oldest write there has waited, by its pongs.
+    /// How long the oldest write there has waited, by its pongs, and how much longer than here.
+    disk: Average,
     stalls: Average,
     lags_until: Time,
     /// What the other end last said of itself, and when it was last unwell for a cause not seen from here.
@@ -304,6 +315,7 @@ impl HealthMonitor {
         let usual_stall = LAG_FACTOR * (self.syncs.value + own_stall);
         let usual = self.usual_delay() + LAG_FACTOR * own_stall;
         let Some(path) = self.paths.get_mut(machine) else { return };
+        path.disk.add(stall.min(WORST * SLOW_SYNC), now);
         path.stalls.add_over(
             DISK_MEMORY,
             stall.saturating_sub(own_stall).min(WORST * SLOW_SYNC),
@@ -450,6 +462,7 @@ impl HealthMonitor {
             self.worst_sync = self.last_sync;
         }
         self.syncs.add_over(DISK_MEMORY, took.min(WORST * SLOW_SYNC), now);
+        self.recent_syncs.add(took.min(SLOW_SYNC), now);
     }
 
     /// Takes an RTT sample to another machine, and returns the extra delay to allow its replies:
@@ -462,6 +475,7 @@ impl HealthMonitor {
             period_end: now + LONG_HOLD_DOWN,
             since,
             excess,
+            disk: Average { value: Duration::ZERO, at: now },
             stalls: Average { value: Duration::ZERO, at: now },
             lags_until: Time::default(),
             health: Health::Healthy,
@@ -506,6 +520,16 @@ impl HealthMonitor {
         (used.len() > 1).then(|| used[(used.len() - 1) / 2])
     }
 
+    fn are_most_disks_far_quicker(&self, now: Time) -> bool {
+        let used = self.paths.values().filter(|path| now - path.disk.at < FAILOVER);
+        let is_quicker = |path: &&Path| {
+            path.health == Health::Healthy
+                && DISK_FACTOR * path.disk.value < self.recent_syncs.value
+        };
+        let quicker = used.clone().filter(is_quicker).count();
+        quicker > 1 && 2 * quicker > used.count()
+    }
+
     /// Takes a tick that came this late, and how long the oldest write has waited.
     pub fn tick(
         &mut self,
@@ -523,6 +547,7 @@ impl HealthMonitor {
         }
         if stall.is_zero() && now - self.last_sync.0 > FAILOVER {
             self.syncs.add_over(DISK_MEMORY, Duration::ZERO, now);
+            self.recent_syncs.add(Duration::ZERO, now);
         }
         for path in self.paths.values_mut() {
             // A snapshot's many segments would outweigh those that follow for a long time.
@@ -547,13 +572,18 @@ impl HealthMonitor {
             && rtts < SLOW_RTT / HYSTERESIS
             && stolen < SLOW_STEAL / HYSTERESIS;
         self.is_only_lossy = is_quick && !is_clean && !is_lossy;
-        let is_slow = syncs > SLOW_SYNC + busy || rtts > SLOW_RTT + busy;
+        let is_behind =
+            self.recent_syncs.value > SLOW_RTT + busy && self.are_most_disks_far_quicker(now);
+        self.behind_since = self.behind_since.or(Some(now)).filter(|_| is_behind);
+        let has_slow_disk = syncs > SLOW_SYNC + busy
+            || self.behind_since.is_some_and(|since| now - since >= LASTING_DISK);
+        let is_slow = has_slow_disk || rtts > SLOW_RTT + busy;
         // Where CPU time comes and goes, so do delays, whatever the snapshots do.
         let is_steady = is_quick && !self.was_lately_starved(now);
         self.throttle.tick(Symptoms { is_lossy, is_clean, is_slow, is_quick: is_steady }, now);
         // A ping and its pong each wait for the gap. That is load, which would follow a failover.
         let paced = 2 * self.gap.max(self.gaps.value);
-        let is_slow = syncs > SLOW_SYNC + busy || rtts > SLOW_RTT + busy + paced;
+        let is_slow = has_slow_disk || rtts > SLOW_RTT + busy + paced;
         let is_at_fault = (is_lossy || is_slow) && !self.throttle.is_suspected(now);
         self.starving_since = self.starving_since.or(Some(now)).filter(|_| stolen > SLOW_STEAL);
         let is_starving = stolen > 2 * SLOW_STEAL

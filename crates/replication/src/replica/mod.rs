@@ -204,6 +204,7 @@ impl Replica {
         self.report_to_witness(cx);
         self.review_mark(cx);
         self.review_search(cx);
+        self.hand_over_if_unfit(cx);
         self.hand_over_for_restart(cx);
         self.drive_switchover(cx);
         self.review_reservation(cx);

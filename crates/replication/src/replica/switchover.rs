@@ -8,6 +8,7 @@ use super::Replica;
 use super::primary::{Follower, Leader};
 use crate::context::Context;
 use crate::message::Message;
+use crate::net::health::Health;
 use crate::timeouts::{EXPIRY, FAILOVER, FAILURE, LATE, REFRESH};
 use crate::{Epoch, Event, NodeId, PartitionId, Peer, Placement, Time, roles_needed};
 
@@ -201,6 +202,29 @@ impl Replica {
             let target = Placement { primary: backup, backup: Some(primary), arbiter };
             leader.switchover.get_or_insert_default().target = Some((target, cx.now + REFRESH));
         }
+    }
+
+    /// A primary that must refuse work makes way for any node that is not degraded. A failover would
+    /// need two that are healthy, and the placement driver would first wait for it to recover.
+    pub(super) fn hand_over_if_unfit(&mut self, cx: &mut Context) {
+        let Some(leader) = self.leader.as_mut().filter(|_| cx.monitor.is_unfit) else { return };
+        let Placement { primary: me, backup: Some(backup), arbiter } = leader.epoch.placement()
+        else {
+            return;
+        };
+        let ordered = leader.switchover.as_ref().and_then(|it| it.target).map(|it| it.0);
+        let known = ordered.map(|it| it.primary).into_iter().chain([backup]).chain(arbiter);
+        let is_able = |cx: &mut Context, node| {
+            cx.suits(node, &[me])
+                && cx.live(node).is_some()
+                && cx.detector.health(node).is_some_and(|it| it < Health::Degraded)
+        };
+        let heir = Vec::from_iter(known).into_iter().find(|&it| is_able(cx, it));
+        let Some(heir) = heir.or_else(|| cx.sound_spare(&[me, backup])) else { return };
+        let arbiter = if arbiter == Some(heir) { Some(backup) } else { arbiter };
+        let own = Placement { primary: heir, backup: Some(me), arbiter };
+        let target = ordered.filter(|it| it.primary == heir).unwrap_or(own);
+        leader.switchover.get_or_insert_default().target = Some((target, cx.now + REFRESH));
     }
 
     /// A switchover in which nobody's role changes, unless another is under way.

@@ -172,6 +172,30 @@ fn the_oracle_leaves_slow_machines_within_seconds_by_planned_moves_and_stays_awa
 }
 
 #[test]
+fn so_it_does_if_both_its_replicas_are_degraded() {
+    for delay in [80, 300] {
+        let mut world = World::new(LATEST);
+        let old = world.oracle();
+        old[..2].iter().for_each(|&rank| world.delays[rank] = delay);
+        world.run(12);
+        assert!(world.oracle()[..2].iter().all(|it| !old[..2].contains(it)), "{delay}");
+    }
+}
+
+#[test]
+fn among_noisy_machines_the_loss_of_a_zone_makes_no_survivor_degraded() {
+    let mut world = World::new(LATEST);
+    world.jitter = 20;
+    world.run(6);
+    world.away = (0..NODES).step_by(3).map(|rank| world.cluster.id(rank)).collect();
+    for _ in 0..3 {
+        world.run(1);
+        let degraded = world.present().filter(|&it| world.cluster.processes[it].node.is_degraded());
+        assert_eq!(degraded.count(), 0);
+    }
+}
+
+#[test]
 fn it_takes_quiet_machines_in_place_of_usual_ones() {
     let mut world = World::new(LATEST);
     let others = (0..NODES).filter(|it| !world.oracle().contains(it));

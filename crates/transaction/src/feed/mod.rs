@@ -28,6 +28,7 @@ mod overflow;
 mod read;
 mod shared;
 pub(crate) mod siblings;
+mod spans;
 pub(crate) mod ticket;
 pub(crate) mod width;
 
@@ -48,6 +49,7 @@ use crate::Row;
 pub(crate) struct Feed {
     stamp_queue: order::StampQueue,
     pub tickets: ticket::Tickets,
+    spans: spans::SpanQueue,
     exchange: exchange::Exchange,
     oracle: oracle::Oracle,
     /// The last generation that it knows to be open, and until when it leaves the time to the oracle.
@@ -73,6 +75,7 @@ impl Default for Feed {
         Feed {
             stamp_queue: order::StampQueue::default(),
             tickets: ticket::Tickets::default(),
+            spans: spans::SpanQueue::default(),
             exchange: exchange::Exchange::default(),
             oracle: oracle::Oracle::default(),
             followed: Cell::default(),

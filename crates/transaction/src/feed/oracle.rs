@@ -70,8 +70,7 @@ impl Oracle {
 
     /// Opens some above a timestamp, and above all that it has opened before.
     fn open(&mut self, latest: Timestamp, partitions: u32, now: Time) -> Generations {
-        let count = (u64::from(partitions) * SPANS_A_PARTITION).div_ceil(SPANS_A_GENERATION);
-        let count = count.clamp(1, Readings::MOST_OPEN_GENERATIONS) as u32;
+        let count = generations_at_once(partitions);
         let is_after_lull = latest > self.opened.plus(TICK + count * OPENING_PERIOD);
         let above = if is_after_lull { latest.plus(LEAD) } else { latest };
         let first = above.max(self.opened).next_generation();
@@ -92,6 +91,11 @@ impl Oracle {
         self.stamped = stamp;
         stamp
     }
+}
+
+pub(super) fn generations_at_once(partitions: u32) -> u32 {
+    let count = (u64::from(partitions) * SPANS_A_PARTITION).div_ceil(SPANS_A_GENERATION);
+    count.clamp(1, Readings::MOST_OPEN_GENERATIONS) as u32
 }
 
 /// In the second half of a generation, and within that if it fits. Commits without tickets have the first.

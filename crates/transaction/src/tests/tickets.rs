@@ -182,6 +182,51 @@ fn a_writer_whose_clock_has_passed_its_ticket_makes_do_with_one_that_is_under_wa
     assert_eq!(cluster.count("commit_ticketed"), stamped + 2);
 }
 
+/// A node has a backlog of writers on one partition, whose tickets are held up.
+/// Returns the ranks of the oracle, of that node and of another.
+fn with_backlog(writers: u16) -> (Cluster, usize, [usize; 2]) {
+    // A ticket then opens two generations, with 126 spans for each partition.
+    let mut cluster = Cluster::of_size(NODES, 512);
+    let [primary, _, own] = cluster.roles_in(PartitionId::SYSTEM);
+    let other = (0..NODES).find(|it| !cluster.roles_in(PartitionId::SYSTEM).contains(it)).unwrap();
+    for rank in [own, other] {
+        cluster.transact(cluster.partition_on(rank), publisher(&cluster, b"first"));
+    }
+    cluster.held = vec![(primary, own)];
+    for key in 0..writers {
+        let job = publisher(&cluster, Vec::leak(key.to_be_bytes().into()));
+        cluster.spawn(cluster.client(own).submit(cluster.partition_on(own), job));
+    }
+    cluster.run(millis(3));
+    (cluster, primary, [own, other])
+}
+
+#[test]
+fn a_backlog_leaves_open_spans_for_other_shards() {
+    let (mut cluster, ..) = with_backlog(200);
+    let before = cluster.count("commit_ticketed");
+    cluster.held.clear();
+    cluster.until(millis(50), |it| it.count("commit_ticketed") > before);
+    assert!((40..=64).contains(&(cluster.count("commit_ticketed") - before)));
+    cluster.until(millis(50), |it| it.count("commit_ticketed") == before + 200);
+    assert_eq!(cluster.count("tickets_outdated"), 0);
+}
+
+#[test]
+fn a_writer_that_has_its_ticket_takes_a_span_that_any_packet_tells_of() {
+    let (mut cluster, primary, [own, other]) = with_backlog(200);
+    let before = cluster.count("commit_ticketed");
+    cluster.held.clear();
+    cluster.until(millis(50), |it| it.count("commit_ticketed") > before);
+    cluster.held = vec![(primary, own)];
+    let stamped = cluster.count("commit_ticketed");
+    let calls = [(cluster.partition_on(own), cluster.getter(b"first", Mode::Shared))];
+    assert!(is_stamped(&mut cluster, other, 5));
+    cluster.submit(cluster.partition_on(other), cluster.calls(&calls));
+    cluster.run(millis(5));
+    assert!(cluster.count("commit_ticketed") > stamped + 40);
+}
+
 #[test]
 fn a_snapshot_outdates_the_tickets_of_later_writers() {
     assert!(!needs_another_after(|cluster, _| cluster.run(millis(20))));

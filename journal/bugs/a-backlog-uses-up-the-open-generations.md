@@ -16,6 +16,12 @@ Up to 256 partitions it still wakes all.
 | Commits that wrote, in the second before the loss | 927 | 923 |
 | In the first second after it | 365 | 770 |
 | Ticketed commits in that second | 196 | 727 |
+| Commits that wrote, in the second second | 287 | 494 |
+| Ticketed commits in that second | 60 | 298 |
+| Looks at a clock that had passed its ticket, in that second | 1,884 | 2,412 |
+
+**What is left.** Half of the load is still not served, and clocks still pass their tickets. The books of both runs are unchecked.
+Waiters that find no room with a new ticket are all woken, so that they can ask for stamps, and each stamp moves clocks past the open generations. That, and a million deadlock probes a second, are the next suspects.
 
 **What did not show it.** We tried for a small scenario: 60 nodes, with lanes and relays' gaps scaled to those of 1,000, by a throwaway patch. None collapsed.
 

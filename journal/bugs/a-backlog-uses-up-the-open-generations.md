@@ -13,6 +13,7 @@ Up to 256 partitions it still wakes all.
 
 | One run each, of the same seed; thousands | Before | After |
 |---|--:|--:|
+| Served in the three seconds after the loss, of 1,100 | 386, 296, 292 | 802, 487, 1,163 |
 | Commits that wrote, in the second before the loss | 927 | 923 |
 | In the first second after it | 365 | 770 |
 | Ticketed commits in that second | 196 | 727 |
@@ -20,7 +21,7 @@ Up to 256 partitions it still wakes all.
 | Ticketed commits in that second | 60 | 298 |
 | Looks at a clock that had passed its ticket, in that second | 1,884 | 2,412 |
 
-**What is left.** Half of the load is still not served, and clocks still pass their tickets. The books of both runs are unchecked.
+**What is left.** Under half of the load is served in the second second, and clocks still pass their tickets. The run ended after the third, so the recovery may not last. The books of both runs are unchecked.
 Waiters that find no room with a new ticket are all woken, so that they can ask for stamps, and each stamp moves clocks past the open generations. That, and a million deadlock probes a second, are the next suspects.
 
 **What did not show it.** We tried for a small scenario: 60 nodes, with lanes and relays' gaps scaled to those of 1,000, by a throwaway patch. None collapsed.

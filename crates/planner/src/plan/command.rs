@@ -190,13 +190,16 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
     let statement = Effects::of(database, plan);
     let is_shared = |table| statement.is_shared(table) || statement.cascades_to(database, table);
     let are_writes_ordered = statement.written.iter().any(|&table| is_shared(table));
+    let mut needs_command = statement.needs_command();
     plan.visit_plans_mut(&mut |plan| {
         if let Operator::Write(write) = &mut plan.operator {
-            write.is_shared = is_shared(write.table);
             let is_watched = write.parts().any(|it| statement.calls_can_see(it.table));
             write.is_row_by_row |= is_watched
                 || statement.cascades_to(database, write.table)
                 || statement.reads_sequences && statement.draws;
+            // Its own earlier rows may have got to one that a join meets again.
+            write.is_shared = is_shared(write.table) || write.is_row_by_row;
+            needs_command |= write.is_row_by_row;
         }
         // Outer ones come first, so a query reads only those that have been left lazy.
         while let Operator::With(slot) = plan.operator {
@@ -229,7 +232,7 @@ pub fn order_effects(database: &Database, plan: &mut Plan) -> bool {
             }
         }
     });
-    statement.needs_command()
+    needs_command
 }
 
 pub fn stable_calls_may_read(database: &Database, plan: &Plan, table: Oid) -> bool {

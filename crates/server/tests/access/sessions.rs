@@ -274,3 +274,39 @@ fn each_row_of_a_write_goes_by_the_setting_that_was_made_for_it() {
         ask(client, "ROLLBACK");
     }
 }
+
+#[test]
+fn a_write_that_goes_row_by_row_changes_no_row_twice() {
+    let cluster = crate::harness::Cluster::start_with(1, &["--partitions", "7"]);
+    let client = &mut cluster.connect(0);
+    let setup = "CREATE TABLE accounts (id int PRIMARY KEY, n bigint UNIQUE); INSERT INTO accounts VALUES (1, 0);
+        CREATE TABLE trips (id int PRIMARY KEY, account int); INSERT INTO trips VALUES (1, 1), (2, 1);
+        CREATE SEQUENCE s; SET app.fee = 0;
+        CREATE FUNCTION fee(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN set_config('app.fee', n::text, true); END $$";
+    assert_eq!(ask(client, setup), "");
+    let (join, told) =
+        ("trips t WHERE t.account = a.id", "RETURNING current_setting('app.fee') <> ''");
+    for (sql, answer) in [
+        (
+            format!(
+                "UPDATE accounts a SET n = nextval('s') FROM {join} RETURNING currval('s') > 0"
+            ),
+            "t",
+        ),
+        (format!("UPDATE accounts a SET n = fee(t.id) FROM {join} {told}"), "t"),
+        (format!("DELETE FROM accounts a USING {join} AND fee(t.id) > 0 {told}"), "t"),
+        (
+            format!(
+                "INSERT INTO accounts SELECT 1, fee(id) FROM trips ON CONFLICT (id) DO UPDATE SET n = excluded.n {told}"
+            ),
+            "21000",
+        ),
+    ] {
+        assert_eq!(ask(client, &format!("BEGIN; {sql}")), answer, "{sql}");
+        if answer == "t" {
+            let refill = "DELETE FROM accounts; INSERT INTO accounts VALUES (2, 1), (3, 2)";
+            assert_eq!(ask(client, refill), "", "an entry of the index outlasted {sql}");
+        }
+        ask(client, "ROLLBACK");
+    }
+}

@@ -14,7 +14,12 @@ A victim's reads that it has not upgraded no longer count. Two that wait to upgr
 
 ## Test
 `blocks_that_all_read_and_then_write_busy_rows_go_on_committing`, in the scale simulator's `collapses`. Its 100 clients did 18 commits a second before, and 136 after.
-On real nodes 200 clients went from under 6 to about 600. **In the simulator, whose messages cost more, 200 still commit nothing in 10 s.** That was not traced.
+On real nodes 200 clients went from under 6 to about 600.
+
+In the simulator 200 still committed nothing. Its wrapper of the engine dropped the news of a lost deadlock, so the first fix never ran there. It passes that on now, and the test runs 200 clients too.
+
+**A wrong guess:** that traces through queues were the cause. In that storm they do make 38 MB a second from each node, since each probe begins one and each goes to every holder.
+[A patch](../patches/bounded-traces.patch) bounds them. Without the lesson it helped 200 clients on one network, and stopped 100 on another. It was not tried with the lesson.
 
 ## Cost
 A cycle through a waiter with several holders, and with many behind it, can take more rounds to find.

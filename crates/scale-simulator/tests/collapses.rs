@@ -50,13 +50,16 @@ fn a_gateway_queues_a_crowd_and_refuses_those_that_wait_too_long() {
 
 #[test]
 fn blocks_that_all_read_and_then_write_busy_rows_go_on_committing() {
-    let words = "run --nodes 4 -w busy-blocks -D accounts=1000 -D busy_blocks=100 -D form=2 --clients 25 \
-                 --rate 2000 --no-backlog --seconds 6 --warmup 3 --median-steal 0 --max-steal 0";
-    let experiment: Experiment = clap::Parser::parse_from(words.split_whitespace());
-    let report = experiment.run().unwrap();
-    assert_eq!(report.violations, [""; 0]);
-    let rate = report.throughput(report.measured());
-    assert!(rate > 50.0, "{rate}");
+    let words = "run --nodes 4 -w busy-blocks -D accounts=1000 -D busy_blocks=100 -D form=2 \
+                 --rate 2000 --no-backlog --seconds 6 --warmup 3 --median-steal 0 --max-steal 0 --clients";
+    for clients in ["25", "50"] {
+        let experiment: Experiment =
+            clap::Parser::parse_from(words.split_whitespace().chain([clients]));
+        let report = experiment.run().unwrap();
+        assert_eq!(report.violations, [""; 0]);
+        let rate = report.throughput(report.measured());
+        assert!(rate > 50.0, "{rate} with {clients} clients a node");
+    }
 }
 
 /// 33 clients get about 190 a second done.

@@ -25,4 +25,3 @@ To give up the rows whenever the lock is taken was rejected. It reverses the ord
 
 ## Cost
 A retry has the lock before its rows. A block that has one of those rows, and then asks for the lock, gets `40P01`, as it would beside the first holder.
-A `lock_timeout` starts again in the retry's own wait, so it can take twice as long.

@@ -1,6 +1,6 @@
 //! Transactions that take an advisory lock after they have locked rows, which its holder then needs.
 
-use std::thread::scope;
+use std::thread::{scope, spawn};
 
 use crate::harness::{Cluster, eventually};
 use crate::sessions::{ask, wait_in};
@@ -79,4 +79,45 @@ fn blocks_that_deadlock_over_a_row_that_both_have_added_to_then_queue_for_it() {
     holder.batch_execute(&format!("COMMIT; BEGIN; {ADD}")).unwrap();
     victim.batch_execute("ROLLBACK; SET lock_timeout = 100").unwrap();
     assert_eq!(ask(&mut victim, ADD), "55P03");
+}
+
+#[test]
+fn limits_and_a_cancel_end_a_wait_whose_holder_keeps_writing_the_waiters_row() {
+    const WRITE: &str = "UPDATE accounts SET balance = 5 WHERE id = 1";
+    let cluster = start();
+    let [mut holder, mut waiter, mut observer] = [0, 1, 1].map(|node| cluster.connect(node));
+    let setup = "CREATE FUNCTION try_thrice() RETURNS void SET lock_timeout = '500ms' AS 'BEGIN
+        FOR i IN 1..3 LOOP BEGIN PERFORM pg_advisory_xact_lock(7);
+        EXCEPTION WHEN lock_not_available THEN NULL; END; END LOOP; END' LANGUAGE plpgsql";
+    holder.batch_execute(setup).unwrap();
+    holder.batch_execute("SELECT pg_advisory_lock(7)").unwrap();
+    for (limit, lock, expected) in [
+        ("SET lock_timeout = '500ms'", LOCK, "55P03"),
+        ("RESET lock_timeout", "SELECT try_thrice()", ""),
+        ("SET statement_timeout = '500ms'", LOCK, "57014"),
+    ] {
+        waiter.batch_execute(limit).unwrap();
+        let sql = format!("{WRITE}; {lock}");
+        let thread = spawn(move || (ask(&mut waiter, &sql), waiter));
+        eventually("the limit ends the wait", || {
+            holder.batch_execute(WRITE).unwrap();
+            thread.is_finished()
+        });
+        let answer;
+        (answer, waiter) = thread.join().unwrap();
+        assert_eq!(answer, expected, "{limit}: {lock}");
+    }
+
+    // The limits that earlier messages have used up do not shorten this one's.
+    waiter.batch_execute("RESET statement_timeout").unwrap();
+    let pid = ask(&mut waiter, "SET lock_timeout = '1h'; SELECT pg_backend_pid()");
+    let sql = "UPDATE accounts SET balance = 6 WHERE id = 1; SELECT pg_advisory_xact_lock(7)";
+    let waiter = wait_in(waiter, sql, "advisory", &mut observer);
+    holder.batch_execute(WRITE).unwrap();
+    let queued = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+    eventually("it waits again", || ask(&mut observer, queued) == "1");
+    ask(&mut observer, &format!("SELECT pg_cancel_backend({pid})"));
+    let (mut waiter, answer) = waiter();
+    assert_eq!(answer, "57014");
+    assert_eq!(ask(&mut waiter, &format!("SELECT pg_try_advisory_lock(7), ({SUM})")), "f|5");
 }

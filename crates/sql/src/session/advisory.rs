@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shardline_transaction::{Abort, EngineWaiter, Txn, TxnName};
-use shardline_value::Result;
+use shardline_value::{Result, SqlState};
 
 use super::backend::{Effect, State, now};
 use super::lease::{Lease, unless};
@@ -55,6 +55,9 @@ pub(super) struct Claims {
     earlier_lease: Option<Lease>,
     /// The wait that the current step has left to end a deadlock, with what was left of its limits.
     left_wait: Option<(Lock, Timeouts)>,
+    /// Each wait that has used up its `lock_timeout` between two runs of the current step, and whether
+    /// this run has come to it. A step that catches the error can have several.
+    spent_waits: Vec<(Lock, bool)>,
 }
 
 #[derive(Clone, Copy)]
@@ -79,6 +82,7 @@ impl Claims {
             || !self.unused.is_empty()
             || self.earlier_lease.is_some()
             || self.left_wait.is_some()
+            || !self.spent_waits.is_empty()
     }
 
     pub fn list(&self) -> Vec<(Lock, bool)> {
@@ -101,6 +105,14 @@ impl Claims {
         Some(())
     }
 
+    /// What is left of the limit of the step's next wait for a lock.
+    fn limit_of_next_wait(&mut self, lock: Lock, limit: Duration) -> Duration {
+        let spent = self.spent_waits.iter_mut().find(|it| **it == (lock, false));
+        let Some((_, is_reached)) = spent else { return limit };
+        *is_reached = true;
+        Duration::ZERO
+    }
+
     pub fn end_for_transaction(&mut self, lock: Lock) {
         self.held.entry(lock).and_modify(|held| held.is_for_transaction = false);
         self.unused.insert(lock);
@@ -113,12 +125,14 @@ impl Claims {
     pub fn keep(&mut self) {
         self.before_step.clear();
         self.left_wait = None;
+        self.spent_waits.clear();
         self.is_undone_if_lost = false;
     }
 
     /// Goes back to the counts before the current step, unless it has given a lock away.
     pub fn restore(&mut self) -> bool {
         self.is_undone_if_lost = false;
+        self.spent_waits.iter_mut().for_each(|(_, is_reached)| *is_reached = false);
         for (lock, count) in self.before_step.clone() {
             if self.recount(lock, |_| Some(count)).is_none() && count > 0 {
                 return false;
@@ -157,8 +171,9 @@ impl Backend {
     ) -> Flow<bool> {
         if !self.claims.borrow().held.contains_key(&lock) {
             self.release_unused();
-            let timeouts =
-                Timeouts { lock: settings.lock_timeout, deadlock: settings.deadlock_timeout };
+            let limit = settings.lock_timeout.filter(|_| may_wait);
+            let limit = limit.map(|it| self.claims.borrow_mut().limit_of_next_wait(lock, it));
+            let timeouts = Timeouts { lock: limit, deadlock: settings.deadlock_timeout };
             if !self.acquire(txn, lock, may_wait, timeouts).await? {
                 return Ok(false);
             }
@@ -187,6 +202,9 @@ impl Backend {
             Ok(_) => _ = self.claims.borrow_mut().unused.insert(lock),
             Err(Stop::Abort(why)) => return Err(why),
             // Only the step can make an error of that, when it waits for the lock itself.
+            Err(Stop::Error(error)) if error.code == SqlState::LOCK_NOT_AVAILABLE => {
+                self.claims.borrow_mut().spent_waits.push((lock, false));
+            }
             Err(_) => {}
         }
         Ok(())

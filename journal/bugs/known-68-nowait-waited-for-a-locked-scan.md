@@ -1,4 +1,4 @@
-# `NOWAIT` waited for a locked scan
+# Open: `NOWAIT` waits for a locked scan
 
 A part of known-68 of 0.6.
 
@@ -8,15 +8,12 @@ A block had locked a table's rows by a scan. Another's `FOR UPDATE NOWAIT` on th
 ## Cause
 In the partitions where the scan had found no row, its lock was only a reader's, which `NOWAIT` waits for. The others failed at once, but a statement's error waits for all its partitions.
 
-## Fix
-A partition where `NOWAIT` meets a row lock tells the attempt's node, which has the others stop waiting for readers. That covers lists of keys and indexes too. It needs cluster version 7.
+## Tried, and undone
+In c97eaf41 a partition where `NOWAIT` met a row lock told the attempt's node, which had the others stop waiting for readers.
+A tester of the fixes (last-2) showed that this went on after a function had handled the `55P03`. Its next `NOWAIT` then failed for a row that had only a plain reader, so it called a free purse busy.
+A wrong answer is worse than a wait. A sound form must name the statement that has failed, and call off only that one's waits.
+`a_handled_nowait_does_not_fail_the_next` keeps that from coming back.
 
-## Test
-`nowait_fails_on_a_row_lock_though_other_partitions_are_only_read`.
-
-## Cost
-Such a failure sends one more message, and one to each partition that has yet to answer.
-
-## What is left
-The other part, `ROLLBACK TO`, stays open. The update has read the row, and its client may have acted on that, as on `UPDATE 1`. So the row keeps a shared lock.
+## `ROLLBACK TO`
+That part is open too. The update has read the row, and its client may have acted on that, as on `UPDATE 1`. So the row keeps a shared lock.
 A block that has written nothing else trades that for a snapshot. One that has written would no longer lock in two phases.

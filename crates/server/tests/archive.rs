@@ -165,7 +165,7 @@ fn a_restored_sequence_skips_no_further_than_the_columns_that_get_its_numbers_ca
         CREATE TABLE receipts (payment bigint PRIMARY KEY REFERENCES payments);
         CREATE TABLE refunds (receipt integer REFERENCES receipts);
         CREATE SEQUENCE s; CREATE TABLE stations (id smallint DEFAULT nextval('s'));
-        CREATE TABLE taps (id bigserial)";
+        CREATE TABLE taps (id bigserial); CREATE TABLE gates (n smallint DEFAULT currval('taps_id_seq') % 16)";
     let (source, target) = (start(1), start(1));
     run(&source, TABLES);
     succeed(&mut archive(&source));

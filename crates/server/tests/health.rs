@@ -129,3 +129,25 @@ fn what_clients_get_shows_and_leaves_the_node_ready() {
         !shows("transactions_failing", "") && !shows("transactions_slow", "")
     });
 }
+
+#[test]
+fn errors_that_a_savepoint_handles_are_no_failures() {
+    let cluster = Cluster::start_with(1, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    ask(client, "CREATE TABLE t (n int CHECK (n > 0))");
+    let mut status = String::new();
+    eventually("they fail", || {
+        for _ in 0..50 {
+            ask(client, "BEGIN; SAVEPOINT s");
+            for _ in 0..2 {
+                assert_eq!(ask(client, "SELECT 1 / 0"), "22012");
+                ask(client, "ROLLBACK TO s");
+            }
+            assert_eq!(ask(client, "INSERT INTO t VALUES (0)"), "23514");
+            ask(client, "ROLLBACK");
+        }
+        status = cluster.run(&["status"]);
+        status.contains("most often with")
+    });
+    assert!(status.contains("most often with 23514"), "{status}");
+}

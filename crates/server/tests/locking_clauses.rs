@@ -54,22 +54,19 @@ fn a_block_keeps_its_locks_though_its_clause_finds_nothing() {
 }
 
 #[test]
-fn nowait_fails_on_a_row_lock_though_other_partitions_are_only_read() {
-    let cluster = Cluster::start_with(3, &["--partitions", "8"]);
-    let [holder, other] = &mut [0, 1].map(|node| cluster.connect(node));
-    let table = "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE INDEX ON t (n);
-        INSERT INTO t VALUES (1, 0), (2, 0)";
-    holder.batch_execute(table).unwrap();
-    ask(other, "SET statement_timeout = '10s'");
-    for lock in ["SELECT FROM t FOR UPDATE", "UPDATE t SET n = n * 2", "SELECT FROM t FOR SHARE"] {
-        holder.batch_execute(&format!("BEGIN; {lock}")).unwrap();
-        for condition in ["true", "id IN (1, 11, 12, 13, 14, 15, 16)", "n = 0"] {
-            let query = format!("SELECT FROM t WHERE {condition} FOR UPDATE NOWAIT");
-            assert_eq!(ask(other, &query), "55P03", "{lock}; {query}");
-            other.batch_execute("BEGIN; SELECT 1; SAVEPOINT s").unwrap();
-            assert_eq!(ask(other, &query), "55P03", "{lock}; BEGIN; {query}");
-            other.batch_execute("ROLLBACK TO s; COMMIT").unwrap();
-        }
-        holder.batch_execute("ROLLBACK").unwrap();
-    }
+fn a_handled_nowait_does_not_fail_the_next() {
+    let cluster = Cluster::start_with(3, &["--partitions", "6"]);
+    let [taker, locker, reader] = &mut [0, 1, 2].map(|node| cluster.connect(node));
+    let setup = "CREATE TABLE purses (rider int, id int, PRIMARY KEY (rider, id));
+        INSERT INTO purses VALUES (1, 1), (1, 2);
+        CREATE FUNCTION take() RETURNS int LANGUAGE plpgsql AS $$ BEGIN FOR i IN 1..2 LOOP
+            BEGIN PERFORM FROM purses WHERE rider = 1 AND id = i FOR UPDATE NOWAIT; RETURN i;
+            EXCEPTION WHEN lock_not_available THEN NULL; END;
+        END LOOP; RETURN NULL; END $$";
+    taker.batch_execute(setup).unwrap();
+    locker
+        .batch_execute("BEGIN; SELECT FROM purses WHERE rider = 1 AND id = 1 FOR UPDATE")
+        .unwrap();
+    reader.batch_execute("BEGIN; SELECT FROM purses WHERE rider = 1 AND id = 2").unwrap();
+    assert_eq!(ask(taker, "SELECT take()"), "2");
 }

@@ -1,9 +1,10 @@
-//! Which columns hold a sequence's numbers: its owner, those whose defaults call it, and all that refer to those.
+//! Which columns hold a sequence's numbers: its owner, those whose defaults are its numbers, and all that refer to those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardline_value::Type;
 
+use super::definition::EXPRESSION_PREFIX;
 use super::{Object, Oid, Sequence, Table};
 
 /// For every database, whose OID comes first in each key.
@@ -12,6 +13,15 @@ pub(super) struct SequenceColumns {
     types: BTreeMap<(Oid, Object), Type>,
     /// The columns that take their values from a sequence or a column.
     takers: BTreeMap<(Oid, Object), Vec<Object>>,
+}
+
+/// Whether a default is a sequence's number, at most cast. One that computes from it may fit any column.
+fn is_bare_number(source: &str) -> bool {
+    let text = source.trim_start_matches(EXPRESSION_PREFIX).trim();
+    let code = String::from_iter(text.split('\'').step_by(2)).to_ascii_lowercase();
+    let call = code.trim_start_matches(['(', ' ']).trim_start_matches("pg_catalog.");
+    (call.starts_with("nextval") || call.starts_with("currval"))
+        && call.chars().all(|it| it.is_alphanumeric() || " ():_".contains(it))
 }
 
 impl SequenceColumns {
@@ -26,6 +36,7 @@ impl SequenceColumns {
             column
                 .default
                 .iter()
+                .filter(|it| is_bare_number(&it.source))
                 .flat_map(|it| &it.dependencies)
                 .for_each(|&on| takes(position, on));
         }

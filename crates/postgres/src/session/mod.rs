@@ -373,6 +373,9 @@ impl<'a> Session<'a> {
     }
 
     pub fn roll_back(&mut self) {
+        if let (Status::Failed, Some(code)) = (self.transaction.status, self.transaction.error) {
+            self.frontend.metrics.borrow_mut().note_error(code);
+        }
         if self.transaction.has_statements && !self.transaction.is_outcome_unknown() {
             self.backend.counts.rollbacks.update(|it| it + 1);
         }
@@ -409,7 +412,12 @@ impl<'a> Session<'a> {
         if transaction.status != Status::Failed {
             let ran = transaction.start.map_or(Duration::ZERO, |(it, _)| clock::instant() - it);
             metrics.failure_latency.record(ran + transaction.timing.before_start);
-            metrics.note_error(code);
+            match transaction.savepoints.is_empty()
+                || transaction.commit != CommitState::NotRequested
+            {
+                true => metrics.note_error(code),
+                false => transaction.error = Some(code),
+            }
         }
         if transaction.is_outcome_unknown() {
             metrics.unknown += 1;

@@ -20,6 +20,8 @@ pub struct Transaction {
     /// None for the session's defaults.
     pub modes: Option<TransactionModes>,
     pub has_statements: bool,
+    /// Its latest error. That counts only if no savepoint revives it.
+    pub error: Option<shardline_value::SqlState>,
     /// Whether it is a message of several statements.
     pub has_several: bool,
     /// Whether any of its statements has been run, rather than only gathered.

@@ -131,8 +131,7 @@ impl State {
                 | ToCoordinator::HoldsUpWriter
                 | ToCoordinator::MustGiveWay
                 | ToCoordinator::HoldsUpChange
-                | ToCoordinator::HoldsUpRow(_)
-                | ToCoordinator::MetRowLock,
+                | ToCoordinator::HoldsUpRow(_),
                 _,
             )
             | (_, None) => {}

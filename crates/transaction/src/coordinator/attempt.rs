@@ -77,8 +77,6 @@ pub(crate) struct Rare {
     pub probes: WideProbes,
     pub deadlock: crate::DeadlockRows,
     pub engine_locks: EngineLocks,
-    /// How many steps it had sent in all when its `NOWAIT` last met a row lock.
-    pub steps_at_row_lock: Option<u64>,
     pub long_run: LongRun,
     pub slices: super::long_turns::Slices,
     pub giving_way: GivingWay,

@@ -1,9 +1,6 @@
 //! For a job that would rather do without a row than queue for it. It still waits for plain
 //! readers; see `participant::row_locks`.
 //!
-//! A statement's error waits for all its partitions. So once `NOWAIT` has met a row lock in one, the others
-//! stop waiting for readers.
-//!
 //! A client hears of its commit or rollback while the news is still on its way to the participants.
 //! Locks that linger so must not count as held, so they are given a commit's time to go.
 
@@ -11,18 +8,17 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shardline_replication::{ClusterVersion, PartitionId};
 use shardline_store::Space;
 
 use super::source::RowSource;
 use crate::ids::{AttemptId, Key, Row};
 use crate::locks::{Grant, IfBlocked, Owner, Target};
-use crate::message::{Body, HotRows, Message, ToCoordinator, ToPrimary};
+use crate::message::{Body, HotRows, ToPrimary};
 use crate::participant::branch::{Branch, BranchState};
 use crate::participant::primary::Primary;
 use crate::participant::row_locks::RowLocks;
-use crate::state::{Shared, State, tell};
-use crate::timeouts::{FAILOVER, POLL, TICK, commit_time};
+use crate::state::tell;
+use crate::timeouts::{FAILOVER, TICK, commit_time};
 use crate::{Abort, Mode, Txn};
 
 /// A branch that has been prepared for longer waits for more than a failover, and its locks count.
@@ -75,44 +71,6 @@ impl Primary {
     fn holders_of(&self, attempt: AttemptId, target: &Target, mode: Mode) -> Vec<AttemptId> {
         let owner = Owner { age: self.branches[&attempt].age, attempt };
         self.locks.holders_against(owner, target, mode.into())
-    }
-}
-
-impl Shared {
-    /// At an attempt's node. It tells them again and again, since some may have yet to begin their waits.
-    pub async fn stop_awaiting_readers(self, id: AttemptId) {
-        let awaited = self.state().attempts.get_mut(&id).and_then(|attempt| {
-            let steps = attempt.participants.values().map(|it| u64::from(it.steps)).sum();
-            let is_news = attempt.make_rare().steps_at_row_lock.replace(steps) != Some(steps);
-            let awaited = attempt.awaited().map(|it| (it, attempt.participants[&it].steps));
-            is_news.then(|| (Vec::from_iter(awaited), attempt.coordinator))
-        });
-        let Some((mut awaited, coordinator)) = awaited else { return };
-        loop {
-            for partition in awaited.iter().map(|it| it.0).chain(coordinator) {
-                tell(&mut self.state().replication, partition, ToPrimary::StopAwaitingReaders(id));
-            }
-            self.sleep(POLL).await;
-            let state = self.state();
-            let Some(attempt) = state.attempts.get(&id) else { return };
-            awaited.retain(|(partition, steps)| {
-                attempt.participants.get(partition).is_some_and(|it| it.answered < *steps)
-            });
-            if awaited.is_empty() {
-                return;
-            }
-        }
-    }
-}
-
-impl State {
-    pub fn call_off_wait(&mut self, partition: PartitionId, attempt: AttemptId) {
-        if let Some(branch) = self.branch(partition, attempt)
-            && let Some(wait) = branch.wait.as_mut()
-        {
-            (wait.is_called_off, wait.is_nudged) = (true, true);
-            branch.wake();
-        }
     }
 }
 
@@ -274,12 +232,7 @@ impl Txn {
             (gives_way, Vec::from_iter(primary.locks.holders_blocking(self.attempt)))
         })?;
         let timeout = self.lock_timeout.limit.get();
-        let leaves = |primary: &Primary, attempt| {
-            let wait = primary.branches[&attempt].wait.as_ref();
-            primary.waits_for_row_lock(attempt)
-                || self.lock_timeout.is_nowait.get() && wait.is_some_and(|it| it.is_called_off)
-        };
-        let wait = self.wait_for_lock(timeout, leaves);
+        let wait = self.wait_for_lock(timeout, Primary::waits_for_row_lock);
         let waited = Box::pin(self.giving_way(gives_way, wait)).await;
         self.with_branch(|branch| match (gives_way, waited) {
             (true, Err(Abort::Deadlock)) => {
@@ -316,13 +269,6 @@ impl Txn {
         let holders = |it: &Primary| it.holders_of(self.attempt, target, mode);
         let is_free = self.outwait_commits(is_free, holders).await?
             && self.outwait_readers(target, mode, true).await?;
-        if !is_free && awaits_readers && self.cluster_version() >= ClusterVersion::RELEASE_0_7 {
-            self.with_primary(|primary, node| {
-                let news =
-                    Message::About(self.attempt, primary.partition, ToCoordinator::MetRowLock);
-                node.send(primary.branches[&self.attempt].sender.unwrap_or(node.address()), &news);
-            })?;
-        }
         is_free.then_some(()).ok_or(Abort::LockTimeout)
     }
 

@@ -3,8 +3,8 @@ refuses every insert with 2200H, without a word: it goes on from the archive's e
 """
 import time
 
-from harness import must, verdict
 from _storage import CONTROL, Nodes, do, stamp
+from harness import must, verdict
 
 with Nodes(1) as near, Nodes(1, offset=3, name="far") as far:
     client, archive = near.connect(), near.root / "archive"

@@ -17,7 +17,7 @@ use shardline_value::SqlError;
 use super::footprint::{SettingName, reads_zone};
 use super::repeats::slots_set_in;
 use super::trigger::Triggers;
-use super::{DomainConstraint, Expr, Op, Operator, Plan, Slot, Slots, Write};
+use super::{DomainConstraint, Expr, JoinKind, Op, Operator, Plan, Slot, Slots, Write};
 use crate::cache::Database;
 use crate::catalog::{FunctionId, Oid};
 use crate::system::Builtin;
@@ -97,6 +97,8 @@ struct Uses {
     sets_for_rows: NameSet,
     /// Those of them whose rows are then sorted, grouped or joined, and so may come after a later row's.
     sets_ahead: NameSet,
+    /// Those of its `sets` that it has certainly made for the last time when it yields its first row.
+    sets_once: NameSet,
 }
 
 struct Survey<'a> {
@@ -275,8 +277,33 @@ fn unless_changed(FixedSetting { read, violation }: FixedSetting, call: Expr) ->
     Expr::Apply(Op::Template(Expr::Apply(Op::Case, result).into()), vec![read.clone(), call, read])
 }
 
+/// Whether an operator runs one of its inputs once at most, and yields no row before that has yielded one.
+fn starts_with(operator: &Operator, input: usize) -> bool {
+    match operator {
+        Operator::Join(join) if input == 0 => join.kind != JoinKind::Full,
+        Operator::Join(join) => {
+            join.kind == JoinKind::Inner && join.lateral.is_empty() && join.narrowing.is_empty()
+        }
+        Operator::Project(_)
+        | Operator::Filter(_)
+        | Operator::Guard(_)
+        | Operator::Expand(..)
+        | Operator::Order(_)
+        | Operator::Write(_)
+        | Operator::Barrier(_) => true,
+        _ => false,
+    }
+}
+
 impl Uses {
     fn add(&mut self, other: Uses) {
+        for name in &other.sets {
+            if !other.sets_once.contains(name) {
+                self.sets_once.remove(name);
+            } else if !self.sets.contains(name) {
+                self.sets_once.insert(name.clone());
+            }
+        }
         self.sets.extend(other.sets);
         self.reads.extend(other.reads);
         self.early.extend(other.early);
@@ -372,7 +399,8 @@ impl Survey<'_> {
         let meet = |sets: &NameSet, reads: &NameSet| {
             sets.iter().any(|set| reads.iter().any(|read| self.may_upset(set, read)))
         };
-        if meet(&(&below.sets | &own.sets), &(&self.reads | &of_table))
+        let repeated = &below.sets - &below.sets_once;
+        if meet(&(&repeated | &own.sets), &(&self.reads | &of_table))
             || meet(&triggers.sets, &unlisted)
         {
             self.row_by_row.insert(write);
@@ -450,7 +478,7 @@ impl Survey<'_> {
                 })
             });
         }
-        Uses { has_several_rows: false, ..uses }
+        Uses { has_several_rows: false, sets_once: NameSet::new(), ..uses }
     }
 
     fn plan(&mut self, plan: &Plan) -> Uses {
@@ -478,7 +506,7 @@ impl Survey<'_> {
                     }
                     None => self.side_by_side(&query, &uses),
                 }
-                uses.add(query);
+                uses.add(Uses { sets_once: NameSet::new(), ..query });
                 uses
             }
             (Operator::With(slot), [query, body]) => {
@@ -497,8 +525,11 @@ impl Survey<'_> {
 
     fn operator(&mut self, plan: &Plan) -> Uses {
         let mut below = Uses::default();
-        for input in &plan.inputs {
-            let input = self.plan(input);
+        for (position, input) in plan.inputs.iter().enumerate() {
+            let mut input = self.plan(input);
+            if !starts_with(&plan.operator, position) {
+                input.sets_once.clear();
+            }
             self.side_by_side(&below, &input);
             below.add(input);
         }
@@ -550,8 +581,13 @@ impl Survey<'_> {
                 self.contest(&own.sets, &own.reads);
                 own.sets_ahead.extend(below.sets_for_rows.clone());
                 own.has_several_rows = plan.inputs.is_empty()
-                    || matches!(other, Operator::Append | Operator::Recurse { .. });
+                    || matches!(other, Operator::Append | Operator::Recurse { .. })
+                    || matches!(other, Operator::Join(it) if it.kind == JoinKind::Full);
             }
+        }
+        let is_list = matches!(plan.operator, Operator::Project(_) | Operator::Values(_));
+        if is_list && !below.has_several_rows && !own.has_several_rows {
+            own.sets_once.clone_from(&own.sets);
         }
         below.add(own);
         below

@@ -310,3 +310,30 @@ fn a_write_that_goes_row_by_row_changes_no_row_twice() {
         ask(client, "ROLLBACK");
     }
 }
+
+#[test]
+fn a_setting_of_one_row_may_yet_be_made_for_each() {
+    let cluster = crate::harness::Cluster::start_with(1, &["--partitions", "7"]);
+    let client = &mut cluster.connect(0);
+    let setup = "CREATE TABLE staging (id int PRIMARY KEY); INSERT INTO staging VALUES (1), (2);
+        CREATE TABLE entries (id int PRIMARY KEY, source text, city int); SET app.city = 0;
+        CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN NEW.city := current_setting('app.city'); RETURN NEW; END $$;
+        CREATE TRIGGER t BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION stamp()";
+    assert_eq!(ask(client, setup), "");
+    let [each, one, two] =
+        ["id", "1", "2"].map(|it| format!("set_config('app.city', {it}::text, true)"));
+    for rows in [
+        format!("SELECT * FROM staging, LATERAL (SELECT {each}) c"),
+        format!("SELECT id, (SELECT {each}) FROM staging"),
+        format!("SELECT 1, {one} UNION ALL SELECT 2, {two}"),
+        format!("SELECT id, {each} FROM staging, (SELECT {one}) c"),
+        format!("SELECT id, {each} FROM (SELECT 1 id) a FULL JOIN (SELECT 2 id) b USING (id)"),
+    ] {
+        let sql =
+            format!("BEGIN; INSERT INTO entries {rows}; SELECT id, city FROM entries ORDER BY id");
+        let answer = ask(client, &sql);
+        assert!(answer == "1|1\n2|2" || answer == "0A000", "{answer} for {rows}");
+        ask(client, "ROLLBACK");
+    }
+}

@@ -333,3 +333,26 @@ fn a_new_foreign_key_looks_up_the_parents_of_many_partitions_together() {
         trips(&format!("DELETE FROM c WHERE id = -{id}"));
     }
 }
+
+#[test]
+fn a_setting_that_is_made_once_leaves_a_write_in_bulk() {
+    let node = cluster();
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, who text, n int UNIQUE);
+        INSERT INTO t SELECT i, '', i FROM generate_series(1, 200) i;
+        CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN NEW.who := current_setting('app.who'); RETURN NEW; END $$;
+        CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp()";
+    assert_eq!(node.run(setup).error, None);
+    let enter = "SELECT set_config('app.who', 'ann', true)";
+    let load = "INSERT INTO t SELECT # * 1000 + i, '', # * 1000 + i";
+    for text in [
+        format!("UPDATE t SET n = -n FROM ({enter}) c"),
+        "UPDATE t SET n = -n FROM set_config('app.who', 'ann', true) c".into(),
+        format!("WITH c AS ({enter}) {load} FROM c, generate_series(1, 200) i"),
+    ] {
+        let trips = most_round_trips(&node, &text);
+        assert!(trips < 30, "{trips} round trips for {text}");
+    }
+    let others = node.run("SELECT count(*) FROM t WHERE who <> 'ann'");
+    assert_eq!(others.outcomes[0].rows[0][0].as_int(), Some(0));
+}

@@ -64,3 +64,29 @@ fn a_block_keeps_the_rows_that_it_has_a_right_to() {
         ask(&mut tenant, "ROLLBACK");
     }
 }
+
+#[test]
+fn a_block_keeps_what_only_a_views_condition_has_hidden() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let setup =
+        "CREATE TABLE fares (id int PRIMARY KEY, price int); INSERT INTO fares VALUES (1, 0);
+        CREATE VIEW paid WITH (security_barrier) AS SELECT * FROM fares WHERE price > 0;
+        GRANT ALL ON paid TO tenant; SET lock_timeout = '1s'";
+    assert_eq!(ask(&mut admin, setup), "");
+    begin(&mut tenant, "SELECT FROM paid WHERE id = 1");
+    assert_eq!(ask(&mut admin, "DELETE FROM fares WHERE id = 1"), "55P03");
+    assert_eq!(ask(&mut tenant, "COMMIT"), "");
+}
+
+#[test]
+fn a_block_that_holds_up_a_hidden_row_of_a_table_partition_is_aborted() {
+    let (_cluster, mut admin, mut tenant) = with_tenant();
+    let setup = "CREATE TABLE trips (id int PRIMARY KEY, city int) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF trips FOR VALUES FROM (0) TO (9); INSERT INTO trips VALUES (1, 2);
+        ALTER TABLE trips ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON trips USING (city = 1);
+        GRANT ALL ON trips TO tenant; SET lock_timeout = '15s'";
+    assert_eq!(ask(&mut admin, setup), "");
+    begin(&mut tenant, "SELECT FROM trips WHERE id = 1");
+    assert_eq!(ask(&mut admin, "DELETE FROM trips WHERE id = 1"), "");
+    assert_eq!(ask(&mut tenant, "COMMIT"), "40001");
+}

@@ -51,7 +51,10 @@ impl Run {
         let (table, mut guards) = (&relation.table, settled(frame, &scan.guards));
         guards.retain(is_quick);
         let (space, is_bounded) = (table.space, scan.low.is_some() || scan.high.is_some());
-        if guards.is_empty() {
+        // A barrier view's conditions are guards too.
+        let schema = &self.view.unscoped().schema;
+        let is_secured = schema.ancestry(table).any(|it| schema.access.secured.contains(&it.id));
+        if guards.is_empty() || !is_secured {
             return self.txn.note_screen(space, None);
         }
         let extent = match scan.searches(table) {

@@ -133,3 +133,46 @@ fn a_call_does_not_round_its_variable_on_the_way_in() {
         assert_eq!(ask(client, &sql), answer, "{value}");
     }
 }
+
+#[test]
+fn a_prepared_literal_is_taken_as_written_once_its_column_is_text() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let query = "SELECT count(*) FROM t WHERE at = '2030-01-01 00:00'";
+    let setup = "SET TIME ZONE 0; CREATE TABLE t AS SELECT timestamptz '2030-01-01' AS at";
+    assert_eq!(ask(client, setup), "");
+    assert_eq!(ask(client, &format!("PREPARE p AS {query}")), "");
+    let parsed = client.prepare(query).unwrap();
+    for change in [
+        "SET TIME ZONE 9",
+        "ALTER TABLE t ALTER at TYPE text USING '2030-01-01 00:00'",
+        "SET TIME ZONE 2",
+        "ALTER TABLE t ALTER at TYPE timestamptz USING at::timestamptz",
+        "SET TIME ZONE 5",
+    ] {
+        assert_eq!(ask(client, change), "");
+        assert_eq!(ask(client, "EXECUTE p"), "1", "{change}");
+        assert_eq!(client.query_one(&parsed, &[]).unwrap().get::<_, i64>(0), 1, "{change}");
+    }
+}
+
+#[test]
+fn a_message_may_first_drop_or_hasten_its_stable_deferred_trigger() {
+    let cluster = Cluster::start(1);
+    let client = &mut cluster.connect(0);
+    let setup = "CREATE TABLE t (k int);
+        CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql STABLE
+            AS $$ BEGIN PERFORM FROM t; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER look AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION look()";
+    assert_eq!(ask(client, setup), "");
+    for (first, answer) in [
+        ("SET CONSTRAINTS ALL IMMEDIATE", ""),
+        ("SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS look DEFERRED", "0A000"),
+        ("BEGIN; SET CONSTRAINTS ALL IMMEDIATE; COMMIT", "0A000"),
+        ("CREATE TABLE other ()", "0A000"),
+        ("CREATE TABLE other (); DROP TRIGGER look ON t", ""),
+    ] {
+        assert_eq!(ask(client, &format!("{first}; INSERT INTO t VALUES (1)")), answer, "{first}");
+    }
+    assert_eq!(ask(client, "SELECT count(*) FROM t"), "2");
+}

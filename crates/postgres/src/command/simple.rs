@@ -1,6 +1,7 @@
 //! The simple protocol: one message of text, with any number of statements.
 
-use shardline_sql::{Control, Statement};
+use shardline_sql::{Control, Query, Statement};
+use shardline_value::Result;
 
 use super::control::{commit, control_command, sync};
 use super::copy::copy_command;
@@ -29,14 +30,16 @@ pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
         }
         match statement {
             Statement::Query(query) => {
-                let session = &pipeline.session;
-                if position + 1 == statements.len() && session.transaction.status == Status::Idle {
-                    let (frontend, settings) = (session.frontend, &session.settings.current);
-                    frontend.engine.check_last_statement(
-                        &frontend.client.catalog(),
-                        settings,
-                        query,
-                    )?;
+                if position + 1 == statements.len()
+                    && pipeline.session.transaction.status == Status::Idle
+                    && check_last(pipeline, query).is_err()
+                    && !ends_with_all_immediate(&statements[..position])
+                {
+                    // The trigger may be gone by then.
+                    if pipeline.batch.changes_schema {
+                        Box::pin(pipeline.run_batch(Then::Continue)).await?;
+                    }
+                    check_last(pipeline, query)?;
                 }
                 if pipeline.batch.must_run_before(&pipeline.session, query) {
                     Box::pin(pipeline.run_batch(Then::Continue)).await?;
@@ -64,6 +67,25 @@ pub async fn run_query(pipeline: &mut Pipeline<'_>, text: &str) -> Handled {
         return Box::pin(commit_before_last_tag(pipeline)).await;
     }
     sync(pipeline).await
+}
+
+#[inline]
+fn check_last(pipeline: &Pipeline<'_>, query: &Query) -> Result<()> {
+    let session = &pipeline.session;
+    let catalog =
+        session.transaction.catalog().unwrap_or_else(|| session.frontend.client.catalog());
+    session.frontend.engine.check_last_statement(&catalog, &session.settings.current, query)
+}
+
+/// Whether the last that these statements' transaction says of constraints is that none is deferred.
+fn ends_with_all_immediate(statements: &[Statement]) -> bool {
+    let mut texts = statements.iter().rev().map_while(|statement| match statement {
+        Statement::Query(query) => Some(query.text().to_ascii_lowercase()),
+        _ => None,
+    });
+    texts
+        .find(|it| it.contains("constraints"))
+        .is_some_and(|it| it.split_whitespace().eq(["set", "constraints", "all", "immediate"]))
 }
 
 fn is_work(statement: &Statement) -> bool {

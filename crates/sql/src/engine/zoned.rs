@@ -35,9 +35,21 @@ impl Zoned {
         types: Rc<[Type]>,
         settings: &Settings,
     ) -> Option<Zoned> {
+        Zoned::or_as_written(database, planned, types, settings, None)
+    }
+
+    /// `written` serves if the plan has no such literal.
+    fn or_as_written(
+        database: &Database,
+        planned: &Planned,
+        types: Rc<[Type]>,
+        settings: &Settings,
+        written: Option<&Query>,
+    ) -> Option<Zoned> {
         let mut context = Context::default();
         settings.configure(&mut context);
-        let query = Query::new(&planned.text_with_offsets(&context)?, &types);
+        let query = planned.text_with_offsets(&context).map(|text| Query::new(&text, &types));
+        let query = query.or_else(|| written.cloned())?;
         let uses = digest_of_uses(database, planned, settings);
         let settings = (context.time_zone.name().into(), context.date_order);
         Some(Zoned { settings, query, types, database: database.number, uses })
@@ -66,7 +78,8 @@ impl SqlEngine {
             if database.number != zoned.borrow().database {
                 let planned = database.plan(&prepared.query.source.key).ok()?;
                 let old = zoned.borrow().clone();
-                let new = Zoned::new(&database, &planned, old.types.clone(), settings)?;
+                let (types, written) = (old.types.clone(), Some(&prepared.query));
+                let new = Zoned::or_as_written(&database, &planned, types, settings, written)?;
                 let is_same = new.uses == old.uses;
                 zoned.replace(if is_same { Zoned { database: new.database, ..old } } else { new });
             }

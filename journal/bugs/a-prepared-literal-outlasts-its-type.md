@@ -14,6 +14,8 @@ Under another zone, a prepared statement runs as a text whose literals have offs
 
 It takes the statement as it was written then, and goes on looking for changes.
 
+The opposite change is among the known issues: a statement that had no such literal when it was prepared is never looked at again.
+
 ## Test
 
 `a_prepared_literal_is_taken_as_written_once_its_column_is_text`.

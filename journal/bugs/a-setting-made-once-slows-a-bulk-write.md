@@ -17,6 +17,8 @@ which reaches the write only through operators that run it once and yield nothin
 
 Testing only `sets_for_rows` would have been shorter, but that misses a lateral subquery, a `VALUES` list and the arms of a `UNION ALL`.
 
+The fix showed an older wrong answer. A `FULL JOIN` of two single rows counted as one row, so a trigger read the second row's setting for both. It now counts as several.
+
 ## Test
 
 `a_setting_that_is_made_once_leaves_a_write_in_bulk` counts round trips. `a_setting_of_one_row_may_yet_be_made_for_each` has the forms that must not be spared.

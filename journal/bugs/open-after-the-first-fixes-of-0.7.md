@@ -34,3 +34,9 @@ Found by a tester of the core, core-1.
 - **Cause (read):** they run on the client's node, so they have no last agent, and hold the account's [turn](../turns-to-draw.md) across the network as blocks do. 0.6 kept no order of ids.
 - **Fix:** a notification would have to travel with a one-shot transaction's reply. Not tried.
 - [Its case](../../tests/known-issues/cases/core/payments-that-notify-commit-one-at-a-time.py).
+
+## Three finds of the third tests
+Found by testers of the fixes, at ab03b992. The causes were read, and no fix has been tried.
+- **last-3: a carried block holds a hidden row.** `Rare::is_dispensable` drops `asked_rows`, the only mark that a branch has screens. `take_up_carried` could set it, from cluster version 7.
+- **last-4: equal slow disks.** `are_most_disks_far_quicker` compares a node's own sync time with its peers' momentary wait, which is zero on an idle disk. It came with 37816613.
+- **restores-2: a sequence comes back used up.** The archive's last number and the skip are added, whatever range is left. It came with 4c9bc9ed, and stays since the alternative repeats numbers.

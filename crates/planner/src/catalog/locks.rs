@@ -32,11 +32,11 @@ enum Lock {
     /// One row of the catalog.
     Row(Vec<u8>),
     /// Whether the feed captures changes of the schema, which the cluster's first publication begins.
-    History,
+    Publications,
     /// Which tables of a database could be published, and where they are. Since cluster version 3.
     LastingTables(Oid),
     /// What a database publishes. Every change there relies on it. Since cluster version 7.
-    Publications(Oid),
+    PublicationsOf(Oid),
 }
 
 /// The kinds of name that cannot clash with each other.
@@ -113,11 +113,12 @@ impl Locks {
         Ok(locker.locks)
     }
 
-    /// Release 0.6 takes `Lock::History` for the publications of every database.
+    /// Release 0.6 takes `Lock::Publications` for the publications of every database.
     pub fn add_those_of_release_0_6(&mut self) {
-        let own = self.0.iter().filter(|it| matches!(it.0, Lock::Publications(_) | Lock::History));
+        let own =
+            self.0.iter().filter(|it| matches!(it.0, Lock::PublicationsOf(_) | Lock::Publications));
         if let Some(mode) = own.map(|it| *it.1).min_by_key(|it| it.is_read()) {
-            self.0.insert(Lock::History, mode);
+            self.0.insert(Lock::Publications, mode);
         }
     }
 
@@ -198,13 +199,13 @@ impl Locker<'_> {
         self.object(database, Mode::Shared);
         let is_publishing = matches!(part, Part::Publication | Part::PublicationMember);
         if row.bears_on_feed([self.old, self.new]) {
-            self.locks.0.entry(Lock::History).or_insert(Mode::Shared);
+            self.locks.0.entry(Lock::Publications).or_insert(Mode::Shared);
         }
         if database != CLUSTER {
-            self.locks.0.entry(Lock::Publications(database)).or_insert(Mode::Shared);
+            self.locks.0.entry(Lock::PublicationsOf(database)).or_insert(Mode::Shared);
         }
         if is_publishing && row.new.is_some() {
-            self.locks.0.insert(Lock::Publications(database), Mode::Exclusive);
+            self.locks.0.insert(Lock::PublicationsOf(database), Mode::Exclusive);
         } else if is_publishing && self.takes_in_new_tables(codec::decode(key)?) {
             self.locks.0.insert(Lock::LastingTables(database), Mode::Exclusive);
         } else if matches!(part, Part::Table)
@@ -302,7 +303,7 @@ impl Locker<'_> {
             Part::LastRights => {}
             // Its range was locked before the statement began.
             Part::Used => {}
-            Part::History => _ = self.locks.0.insert(Lock::History, Mode::Exclusive),
+            Part::History => _ = self.locks.0.insert(Lock::Publications, Mode::Exclusive),
         }
         Ok(())
     }

@@ -15,7 +15,8 @@ Every change of schema shared one lock on all the cluster's publications. It had
 Each purpose has its own lock. One is by database. The other is taken exclusively only by the cluster's first publication, and shared only by changes that the feed would capture.
 Below cluster version 7 a node also takes the lock of 0.6.
 
-A superuser's `CREATE ROLE` and `ALTER ROLE … SET` now rank with its other changes to roles, as the manual says.
+At first a superuser's `CREATE ROLE` and `ALTER ROLE … SET` were also ranked with its other changes to roles. That was undone: an open one then held up the taking away of a right,
+as `taking_rights_away_does_not_wait_for_an_open_change` showed.
 
 ## Test
 

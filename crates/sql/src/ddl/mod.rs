@@ -142,8 +142,6 @@ async fn change(
     let is_open = is_open_to_caller(run, tree.root());
     let priority = match tree.root() {
         Node::AlterRoleStmt(_)
-        | Node::AlterRoleSetStmt(_)
-        | Node::CreateRoleStmt(_)
         | Node::DropRoleStmt(_)
         | Node::GrantStmt(_)
         | Node::GrantRoleStmt(_)

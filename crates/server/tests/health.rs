@@ -151,3 +151,18 @@ fn errors_that_a_savepoint_handles_are_no_failures() {
     });
     assert!(status.contains("most often with 23514"), "{status}");
 }
+
+#[test]
+fn a_block_that_rolls_back_to_its_savepoint_and_then_whole_has_failed() {
+    let cluster = Cluster::start_with(1, &["--partitions", "4"]);
+    let client = &mut cluster.connect(0);
+    eventually("they fail", || {
+        for _ in 0..50 {
+            ask(client, "BEGIN; SAVEPOINT s");
+            assert_eq!(ask(client, "SELECT 1 / 0"), "22012");
+            ask(client, "ROLLBACK TO s");
+            ask(client, "ROLLBACK");
+        }
+        cluster.run(&["status"]).contains("most often with 22012")
+    });
+}

@@ -373,7 +373,7 @@ impl<'a> Session<'a> {
     }
 
     pub fn roll_back(&mut self) {
-        if let (Status::Failed, Some(code)) = (self.transaction.status, self.transaction.error) {
+        if let Some(code) = self.transaction.error {
             self.frontend.metrics.borrow_mut().note_error(code);
         }
         if self.transaction.has_statements && !self.transaction.is_outcome_unknown() {
@@ -412,11 +412,10 @@ impl<'a> Session<'a> {
         if transaction.status != Status::Failed {
             let ran = transaction.start.map_or(Duration::ZERO, |(it, _)| clock::instant() - it);
             metrics.failure_latency.record(ran + transaction.timing.before_start);
-            match transaction.savepoints.is_empty()
-                || transaction.commit != CommitState::NotRequested
-            {
-                true => metrics.note_error(code),
-                false => transaction.error = Some(code),
+            transaction.error = Some(code);
+            if transaction.savepoints.is_empty() {
+                metrics.note_error(code);
+                transaction.error = None;
             }
         }
         if transaction.is_outcome_unknown() {

@@ -20,7 +20,7 @@ pub struct Transaction {
     /// None for the session's defaults.
     pub modes: Option<TransactionModes>,
     pub has_statements: bool,
-    /// Its latest error. That counts only if no savepoint revives it.
+    /// Its latest error. That counts once it is rolled back, since a savepoint may revive it.
     pub error: Option<shardline_value::SqlState>,
     /// Whether it is a message of several statements.
     pub has_several: bool,

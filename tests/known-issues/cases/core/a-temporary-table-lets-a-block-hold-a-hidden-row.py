@@ -1,6 +1,5 @@
 """An idle block that has read a hidden row should not hold up its writer, though it has made a temporary table. CONTROL=1 only inserts."""
 import os
-import time
 
 from harness import Cluster, must, verdict
 
